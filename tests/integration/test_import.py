@@ -1,9 +1,12 @@
 """Publishing from URLs: MinIO's S3 and HTTP interfaces, and a web server without ranges or ETags."""
 
+import hashlib
 import json
+import shutil
 import uuid
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 import s3fs
@@ -12,7 +15,7 @@ from pinch.common.errors import UnavailableError, UsageError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.tools.publisher import batches
 from pinch.tools.publisher.publish import PublishOptions, publish_source
-from pinch.tools.publisher.remote_source import RemoteSource
+from pinch.tools.publisher.remote.source import RemoteSource
 from tests.support.cluster import call_at_step, create_dataset_name, run_pinch
 from tests.support.object_store import create_client_environment, run_minio, run_proxy, serve_in_thread
 from tests.support.trees import create_random_bytes, write_tree
@@ -69,6 +72,48 @@ def test_import_equals_a_bucket_with_a_paged_listing(cluster, minio):
     assert cluster.read_files(name) == files | {"extra/other": b"other"}
 
 
+def test_requests_do_not_grow_with_the_number_of_directories(cluster, minio):
+    """As in Zarr 3, each object has directories of its own. Each scan lists all keys, and there are two."""
+    files = {f"c/{index}/0/0": create_random_bytes(3000, index) for index in range(1100)}
+    bucket, name = create_bucket(minio, {f"a.zarr/{key}": files[key] for key in files}), create_dataset_name()
+    requests = []
+    with run_proxy(minio[0], bool, requests.append) as port:
+        run_import(cluster, port, f"s3://{bucket}/a.zarr/", name)
+    assert cluster.read_files(name) == files
+    requests = [request.lower() for request in requests if request.startswith((b"GET ", b"HEAD "))]
+    listings = [request for request in requests if b"list-type=2" in request]
+    assert len(listings) == 2 * 2 and not any(b"delimiter" in request for request in listings)
+    reads = [request for request in requests if request.startswith(b"get ") and b"if-match" in request]
+    assert (len(reads), len(requests)) == (len(files), len(listings) + len(files))
+
+
+def test_keys_are_imported_whatever_their_order_in_the_listing(cluster, minio, tmp_path):
+    """S3 lists `a.txt` between `a` and `a/b`."""
+    files = dict.fromkeys(
+        ["a/b", "a.txt", "a-1/b/c", "a0", "a b/c", "a/b.c/d", "a/b0", "b?versionId=1"], b"1"
+    )
+    url, name = f"s3://{create_bucket(minio, files)}", create_dataset_name()
+    run_import(cluster, minio[0], url, name, "--exclude=b.c")
+    assert cluster.read_files(name) == {path: b"1" for path in files if path != "a/b.c/d"}
+    (tmp_path / "list").write_text("a.txt\na/b\n")
+    run_import(cluster, minio[0], url, name, "--files-from", tmp_path / "list", "--allow-removal")
+    assert cluster.read_files(name) == {"a.txt": b"1", "a/b": b"1"}
+
+
+@pytest.mark.parametrize("protocol", ["tar", "zip"])
+def test_archive_in_a_bucket_is_imported(cluster, minio, tmp_path, protocol):
+    data = Path(
+        shutil.make_archive(tmp_path / "a", protocol, write_tree(tmp_path / "study", FILES))
+    ).read_bytes()
+    bucket = create_bucket(minio, {"archive": data})
+    for url in (f"s3://{bucket}/archive", minio[1].url(f"{bucket}/archive")):
+        name = create_dataset_name()
+        run_import(
+            cluster, minio[0], f"{protocol}://::{url}", name, "--sha256", hashlib.sha256(data).hexdigest()
+        )
+        assert cluster.read_files(name) == FILES
+
+
 def test_closed_connections_are_retried(cluster, minio):
     bucket, name = create_bucket(minio, FILES), create_dataset_name()
     sizes, interruption_offsets = [], [9_000_000, 5_000_000, 1_000_000, 1500]
@@ -123,8 +168,12 @@ def test_signed_url_is_imported_and_never_printed(cluster, minio):
 def test_web_directory_without_ranges_is_imported(cluster, tmp_path):
     write_tree(tmp_path / "study", FILES)
     name, handler = create_dataset_name(), partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    (list_path := tmp_path / "list").write_text("\n".join(FILES))
     with serve_in_thread(ThreadingHTTPServer(("127.0.0.1", 0), handler)) as port:
-        run_import(cluster, port, f"http://127.0.0.1:{port}/study", name)
+        for url in (f"http://127.0.0.1:{port}/study/", f"http://127.0.0.1:{port}/study"):
+            result = run_import(cluster, port, url, name, check=False)
+            assert result.returncode == 2 and "--files-from" in result.stderr, result.stderr
+        run_import(cluster, port, url, name, "--files-from", list_path)
     assert cluster.read_files(name) == FILES
     result = run_import(
         cluster, port, f"http://127.0.0.1:{port}/study", name, "--timeout", "0.1", check=False

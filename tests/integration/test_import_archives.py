@@ -3,6 +3,7 @@
 import bz2
 import calendar
 import gzip
+import hashlib
 import io
 import lzma
 import os
@@ -17,7 +18,7 @@ import pytest
 from pinch.common.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.tools.publisher.publish import PublishOptions, publish_source
-from pinch.tools.publisher.remote_source import RemoteSource
+from pinch.tools.publisher.remote.source import RemoteSource
 from tests.integration.test_export_versions import assert_refused
 from tests.integration.test_import_sources import DATA, import_url
 from tests.support.cluster import create_dataset_name
@@ -28,6 +29,10 @@ FILES = create_random_files(4, 100_000, 0)
 
 def flip_bit(data, offset):
     return data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
+
+
+def compute_sha256(path):
+    return hashlib.sha256(path.read_bytes()).hexdigest()
 
 
 def create_tar(tmp_path, compression):
@@ -56,7 +61,6 @@ def test_tar_that_ends_early_is_refused(cluster, tmp_path, damage_archive):
         import_url(cluster, f"tar://study::{path}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a valid archive")
 def test_tar_with_zeros_from_its_last_member_is_refused(cluster, tmp_path):
     data, path = create_tar(tmp_path, ""), tmp_path / "a.tar"
     with tarfile.open(fileobj=io.BytesIO(data)) as archive:
@@ -66,24 +70,46 @@ def test_tar_with_zeros_from_its_last_member_is_refused(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("member_index", [-1, -2])
-def test_interrupted_download_into_a_sparse_file_is_refused(cluster, tmp_path, member_index):
+def test_short_tail_of_zeros_is_imported_as_tar_extracts_it_and_sha256_detects_it(
+    cluster, tmp_path, member_index
+):
+    """Such an interrupted download is a valid archive of other files, also without Pinch."""
     files = create_random_files(4, 20_000, 0)
     source, path = write_tree(tmp_path / "study", files), tmp_path / "a.tar"
     with tarfile.open(path, "w") as archive:
         archive.add(source, "study")
     with tarfile.open(path) as archive:
         received_bytes = archive.getmembers()[member_index].offset_data + 5000
-    size = path.stat().st_size
+    url, sha256, size = f"tar://study::{path}", compute_sha256(path), path.stat().st_size
+    assert import_url(cluster, url, sha256=sha256) == files
     os.truncate(path, received_bytes)
     os.truncate(path, size)
-    with pytest.raises(UsageError, match="damaged or incomplete"):
-        import_url(cluster, f"tar://study::{path}")
+    subprocess.run(["tar", "-xf", path, "-C", write_tree(tmp_path / "extracted", {})], check=True)
+    extracted_files = {item.name: item.read_bytes() for item in (tmp_path / "extracted/study").iterdir()}
+    assert import_url(cluster, url) == extracted_files != files
+    with pytest.raises(UsageError, match=f"SHA-256 {compute_sha256(path)}, not {sha256}"):
+        import_url(cluster, url, sha256=sha256)
 
 
-def test_tar_whose_last_member_ends_in_zeros_is_imported(cluster, tmp_path):
+def test_tar_whose_last_member_ends_in_zeros_needs_sha256(cluster, tmp_path):
     source, path = write_tree(tmp_path / "study", files := {"a": b"1" + bytes(100_000)}), tmp_path / "a.tar"
     subprocess.run(["tar", "-cf", path, "-C", source.parent, "study"], check=True)
-    assert import_url(cluster, f"tar://study::{path}") == files
+    arguments = ["publish", f"tar://study::{path}", name := create_dataset_name()]
+    for options in ([], ["--sha256="], ["--sha256", "0" * 64]):
+        result = cluster.run_pinch(*arguments, *options, check=False)
+        assert result.returncode == 2 and "sha256" in result.stderr.lower().replace("-", ""), result.stderr
+    cluster.run_pinch(*arguments, "--sha256", compute_sha256(path).upper())
+    assert cluster.read_files(name) == files
+
+
+def test_sha256_admits_no_truncated_tar_and_needs_an_archive(cluster, tmp_path):
+    data, path = create_tar(tmp_path, ""), tmp_path / "a.tar"
+    with tarfile.open(fileobj=io.BytesIO(data)) as archive:
+        path.write_bytes(data[: archive.getmembers()[-1].offset])
+    with pytest.raises(UsageError, match="damaged or incomplete"):
+        import_url(cluster, f"tar://study::{path}", sha256=compute_sha256(path))
+    with pytest.raises(UsageError, match="applies to an archive"):
+        import_url(cluster, "memory://a", sha256=compute_sha256(path))
 
 
 @pytest.mark.parametrize("suffix", ["tgz", "tbz2", "txz", "tar.gz", "tar.bz2", "tar.xz"])
@@ -92,7 +118,7 @@ def test_compressed_tar_with_a_decimal_record_size_is_imported(cluster, tmp_path
     subprocess.run(["tar", "-b", "1000", "-cf", tmp_path / "plain", "-C", source.parent, "study"], check=True)
     compress = {"gz": gzip.compress, "z2": bz2.compress, "xz": lzma.compress}[suffix[-2:]]
     path.write_bytes(compress((tmp_path / "plain").read_bytes()))
-    assert import_url(cluster, f"tar://study::{path}") == FILES
+    assert import_url(cluster, f"tar://study::{path}", sha256=compute_sha256(path)) == FILES
 
 
 @pytest.mark.parametrize(
@@ -121,11 +147,12 @@ def test_zero_tail_that_fills_a_decimal_record_is_refused(cluster, tmp_path):
         import_url(cluster, f"tar://study::{path}")
 
 
-@pytest.mark.parametrize("blocking_factor", [1, 20, 126, 500, 1000, 2000, 2048, 8192, 10000])
+@pytest.mark.parametrize("blocking_factor", [1, 20, 126, 128, 500, 1000, 2000, 2048, 8192, 10000])
 def test_tar_with_any_usual_record_size_is_imported(cluster, tmp_path, blocking_factor):
     source, path = write_tree(tmp_path / "study", FILES), tmp_path / "a.tar"
     subprocess.run(["tar", "-b", str(blocking_factor), "-cf", path, "-C", source.parent, "study"], check=True)
-    assert import_url(cluster, f"tar://study::{path}") == FILES
+    sha256 = compute_sha256(path) if blocking_factor > 128 else ""
+    assert import_url(cluster, f"tar://study::{path}", sha256=sha256) == FILES
 
 
 def test_tar_that_was_compressed_with_a_zero_tail_is_refused(cluster, tmp_path):
@@ -136,14 +163,13 @@ def test_tar_that_was_compressed_with_a_zero_tail_is_refused(cluster, tmp_path):
         import_url(cluster, f"tar://study::{path}")
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="it equals an archive with a tail of zeros")
 @pytest.mark.parametrize("suffix", ["gz", "xz", "bz2"])
 def test_compressed_tar_with_an_unaligned_large_record_is_imported(cluster, tmp_path, suffix):
     source, path = write_tree(tmp_path / "study", FILES), tmp_path / f"a.tar.{suffix}"
     with tarfile.open(path, f"w:{suffix}") as archive:
         archive.add(source, "study")
         archive.fileobj.write(bytes(500_000))
-    assert import_url(cluster, f"tar://study::{path}") == FILES
+    assert import_url(cluster, f"tar://study::{path}", sha256=compute_sha256(path)) == FILES
 
 
 @pytest.mark.parametrize(("compression", "suffix"), [("gz", "gz"), ("xz", "xz")])

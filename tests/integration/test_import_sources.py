@@ -5,8 +5,6 @@ import contextlib
 import hashlib
 import os
 import signal
-import socket
-import socketserver
 import subprocess
 import tarfile
 import threading
@@ -18,16 +16,15 @@ import fsspec
 import pytest
 
 from pinch.common.errors import UsageError
-from pinch.model.digest import CHUNK_BYTES
 from pinch.tools.publisher.publish import PublishOptions, publish_source
-from pinch.tools.publisher.remote_source import RemoteSource
+from pinch.tools.publisher.remote.source import RemoteSource
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.object_store import create_client_environment, serve_in_thread
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.waiting import TIMEOUT_SECONDS
 
 DATA = create_random_bytes(5000, 0)
-NO_RESPONSE = object()  # The server closes the connection, as nginx does for `return 444`.
+PAGE = '<title>Index of /study</title><a href="a">a</a>'
 
 
 @contextlib.contextmanager
@@ -36,9 +33,7 @@ def serve_responses(get_response):
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            if (response := get_response(self)) is NO_RESPONSE:
-                return
-            if isinstance(response, str):
+            if isinstance(response := get_response(self), str):
                 response = 200, {"Content-Type": "text/html"}, response.encode()
             elif not isinstance(response, tuple):
                 response = (404, {}, b"") if response is None else (200, {}, response)
@@ -57,96 +52,108 @@ def serve_responses(get_response):
         yield port
 
 
-def create_listing(*targets):
-    return "<title>Index of /study</title>" + "".join(f'<a href="{item}">{item}</a>' for item in targets)
-
-
-def import_url(cluster, url, *patterns):
-    name, source = create_dataset_name(), RemoteSource(url, patterns, False, b"", 60)
+def import_url(cluster, url, *patterns, listed_paths=(), sha256=""):
+    name, listed_paths = create_dataset_name(), set(map(os.fsencode, listed_paths))
+    source = RemoteSource(url, patterns, False, b"", 60, listed_paths=listed_paths, sha256=sha256)
     publish_source(cluster.config, source, name, PublishOptions(process_count=1))
     return cluster.read_files(name)
 
 
-def import_site(cluster, site, path="/study/", *patterns):
+def import_site(cluster, site, path="/study/", *patterns, listed_paths=()):
     with serve_responses(lambda request: site.get(unquote(urlsplit(request.path).path))) as port:
-        return import_url(cluster, f"http://127.0.0.1:{port}{path}", *patterns)
+        return import_url(cluster, f"http://127.0.0.1:{port}{path}", *patterns, listed_paths=listed_paths)
 
 
 @pytest.mark.parametrize("path", ["/study/", "/study/#top", "/study"])
-def test_every_linked_file_is_imported(cluster, path):
-    names = ["http_sync.csv", "sub's notes", "a:b", "a&b", "day=1/a", "bare/a", "moved/a", "unquoted"]
-    files = {name: DATA + name.encode() for name in names}
-    targets = [
-        "http_sync.csv",
-        "sub's%20notes",
-        "a:b",
-        "a&amp;b",
-        "/study/day=1/",
-        "bare",
-        "moved",
-        "?C=M;O=A",
-    ]
-    listing = create_listing(*targets, "../", "https://example.invalid/study/x") + "<A HREF=unquoted>x</A>"
-    site = {f"/study/{name}": content for name, content in files.items()} | {
-        "/study": listing,
-        "/study/": listing,
-        "/study/day=1/": create_listing("/study/day=1/a"),
-        "/study/bare": create_listing("/study/bare/a"),
-        "/study/bare/": create_listing("/study/bare/a"),
-        "/study/moved": (301, {"Location": "/study/moved/"}, b""),
-        "/study/moved/": create_listing("a"),
-    }
-    assert import_site(cluster, site, path) == files
-
-
-STORED_LISTING = 200, {"Content-Type": "text/html", "ETag": '"1"'}, create_listing("a").encode()
+def test_version_has_exactly_the_listed_files(cluster, path):
+    """That includes names that nginx and Apache hide in their listings, or behind an index.html."""
+    names = ["sub's notes", "a:b", "a&b?#%20", "day=1/a", "é", ".bidsignore", "a~", "a.zarr/.zarray", "101"]
+    files = {name: DATA + name.encode() for name in names} | {"empty": b""}
+    site = {f"/study/{name}": content for name, content in files.items()}
+    site |= dict.fromkeys(["/study/", "/study/index.html"], PAGE) | {"/study/unlisted": DATA}
+    actual = import_site(cluster, site, path, listed_paths=[*files, "index.html"])
+    assert actual == files | {"index.html": PAGE.encode()}
 
 
 @pytest.mark.parametrize(
-    ("responses", "message"),
+    ("path", "response"),
     [
-        ({"/study/x/": "<h1>Welcome</h1><a href='a'>Download</a>"}, "no generated listing"),
-        ({"/study/x/": ""}, "no generated listing"),
-        ({"/study/x/": b'[{"name": "a"}]'}, "no generated listing"),
-        ({"/study/x/": STORED_LISTING, "/study/x/index.html": STORED_LISTING}, "no generated listing"),
-        ({"/study/x/": create_listing("a", "?page=2")}, "several pages"),
-        ({"/study/x/": create_listing("a?id=1")}, "with a query"),
-        ({"/study/x/a": (302, {"Location": "/login"}, b""), "/login": "Sign in"}, "redirects to the page"),
-        ({"/study/x/": create_listing("0"), "/study/x/0": DATA, "/study/x/.zarray": (403, {}, b"")}, "Zarr"),
+        ("/study/", PAGE),
+        ("/study", PAGE),
+        ("/study", (301, {"Location": "/study/"}, b"")),
+        ("/study/", b'[{"name": "a"}]'),
+        ("", PAGE),
     ],
 )
-def test_page_whose_meaning_is_unsure_is_refused(cluster, responses, message):
-    site = {"/study/": create_listing("a", "x/"), "/study/a": DATA, "/study/x/": create_listing("a")}
-    site |= {"/study/x/a": DATA} | responses
-    with pytest.raises(UsageError, match=message):
-        import_site(cluster, site)
-    assert import_site(cluster, site, "/study/", "x") == {"a": DATA}
+def test_directory_is_refused_without_a_list(cluster, path, response):
+    site = {"/study/": b"a\n", "/study/a": DATA, path: response}
+    with pytest.raises(UsageError, match="--files-from"):
+        import_site(cluster, site, path)
+    assert import_site(cluster, site, listed_paths=["a"]) == {"a": DATA}
 
 
-def test_directory_with_a_query_is_refused(cluster):
-    with pytest.raises(UsageError, match="cannot have a query") as error:
-        import_site(cluster, {"/study/": create_listing("a"), "/study/a": DATA}, "/study/?token=secret")
+@pytest.mark.parametrize("method", ["HEAD and GET", "GET"])  # A session may expire between the two.
+@pytest.mark.parametrize(
+    ("name", "response", "message"),
+    [
+        ("b", None, "404"),
+        ("b", (403, {}, b""), "403"),
+        ("b", (202, {}, b""), "status 202"),
+        ("b", (302, {"Location": "/login?next=b"}, b""), "redirects to the page"),
+        ("b.html", (302, {"Location": "/login"}, b""), "redirects to the page"),
+        ("b", (301, {"Location": "/study/b/"}, b""), "redirects to the page"),
+        ("b", "Sign in".ljust(len(DATA)), "HTML page"),
+    ],
+)
+def test_listed_file_that_the_server_withholds_is_an_error(cluster, name, response, message, method):
+    site = {"/study/a": DATA, f"/study/{name}": response, "/study/b/": DATA, "/login": PAGE.ljust(len(DATA))}
+
+    def get_response(request):
+        return site.get(urlsplit(request.path).path) if request.command in method else DATA
+
+    with serve_responses(get_response) as port:
+        url = f"http://127.0.0.1:{port}/study"
+        with pytest.raises(UsageError, match=f"study/{name}: .*{message}"):
+            import_url(cluster, url, listed_paths=["a", name])
+        assert import_url(cluster, url, name, listed_paths=["a", name]) == {"a": DATA}
+
+
+def test_redirect_to_a_download_is_followed(cluster):
+    attachment = 200, {"Content-Type": "text/html", "Content-Disposition": "attachment"}, DATA
+    site = {"/study/a": (302, {"Location": "/blobs/1"}, b""), "/blobs/1": DATA, "/study/b": attachment}
+    assert import_site(cluster, site, listed_paths=["a", "b"]) == {"a": DATA, "b": DATA}
+
+
+def test_query_is_sent_for_each_listed_file_and_never_printed(cluster):
+    with serve_responses(lambda request: DATA if request.path == "/study/a?token=secret" else None) as port:
+        url = f"http://127.0.0.1:{port}/study/?token=secret"
+        assert import_url(cluster, url, listed_paths=["a"]) == {"a": DATA}
+        with pytest.raises(UsageError, match="404") as error:
+            import_url(cluster, url, listed_paths=["b"])
     assert "secret" not in str(error.value)
 
 
-def test_zarr_metadata_that_the_listing_hides_is_imported(cluster):
-    files = {".zgroup": b"{}", ".zmetadata": b"{}", "a/.zarray": b"{}", "a/.zattrs": b"{}", "a/0": DATA}
-    site = {f"/study/{name}": content for name, content in files.items()}
-    assert (
-        import_site(cluster, site | {"/study/": create_listing("a/"), "/study/a/": create_listing("0")})
-        == files
+def test_list_is_read_from_standard_input_and_needs_a_url(cluster, tmp_path):
+    name, options = create_dataset_name(), ["--files-from", "-"]
+    with serve_responses(lambda request: DATA) as port:
+        cluster.run_pinch("publish", f"HTTP://127.0.0.1:{port}", name, *options, input="a\r\nb/c\r\n")
+    assert cluster.read_files(name) == {"a": DATA, "b/c": DATA}
+    result = cluster.run_pinch(
+        "publish", write_tree(tmp_path, {"a": b""}), name, *options, input="a", check=False
     )
+    assert result.returncode == 2 and "is a URL" in result.stderr
 
 
-@pytest.mark.parametrize("marker", [".zarray", "zarr.json", None])
-def test_zarr_directory_without_a_group_needs_an_array(cluster, marker):
-    listings = {"": ["r.zarr/"], "r.zarr/": ["a/"], "r.zarr/a/": ["b/"], "r.zarr/a/b/": ["0"]}
-    listings["r.zarr/a/b/"] += ["zarr.json"] * (marker == "zarr.json")
-    files = {f"r.zarr/a/b/{name}": DATA for name in filter(None, ["0", marker])}
-    site = {f"/study/{path}": create_listing(*names) for path, names in listings.items()}
-    site |= {f"/study/{path}": content for path, content in files.items()}
-    with contextlib.nullcontext() if marker else pytest.raises(UsageError, match="looks like a Zarr store"):
-        assert import_site(cluster, site) == files
+def test_object_stores_file_is_read_with_if_match_and_no_further_head(cluster):
+    requests = []
+
+    def get_response(request):
+        requests.append((request.command, request.headers["If-Match"]))
+        return 200, {"ETag": '"1"', "x-amz-request-id": "1"}, DATA
+
+    with serve_responses(get_response) as port:
+        assert import_url(cluster, f"http://127.0.0.1:{port}/a") == {"a": DATA}
+    assert requests == [("HEAD", None), ("GET", '"1"'), ("HEAD", None)]  # One HEAD for each scan.
 
 
 @pytest.mark.parametrize("key", ["headers", "client_kwargs"])
@@ -157,106 +164,6 @@ def test_configured_headers_are_sent(cluster, monkeypatch, key):
         assert import_url(cluster, f"http://127.0.0.1:{port}/a") == {"a": DATA}
 
 
-def test_hidden_zarr_2_metadata_beside_zarr_json_is_imported(cluster):
-    files = {"zarr.json": b"{}", ".zarray": b"{}", ".zattrs": b"{}", "0": DATA}
-    site = {f"/study/{name}": content for name, content in files.items()}
-    assert import_site(cluster, site | {"/study/": create_listing("zarr.json", "0")}) == files
-
-
-def test_listing_whose_heading_splits_the_path_into_links_is_imported(cluster):
-    """Caddy's has this form."""
-    page = '<title>study</title><h1><a href="../">/</a><a href="">study</a>/</h1>Name <a href="./a">a</a>'
-    assert import_site(cluster, {"/study/": page, "/study/a": DATA}) == {"a": DATA}
-
-
-@pytest.mark.parametrize(
-    ("paths", "is_refused"),
-    [
-        (["zarr.json", "c/0/0"], False),
-        (["101/a", "102/a"], False),
-        (["0/0", "1/0"], True),
-        (["001", "002"], False),
-        (["1", "1.2"], False),
-    ],
-)
-def test_numeric_names_on_a_server_that_forbids_dot_files(cluster, paths, is_refused):
-    def get_response(request):
-        path = request.path.removeprefix("/study/")
-        if "/." in request.path:
-            return 403, {}, b""
-        if path in paths:
-            return DATA
-        names = (item.removeprefix(path).partition("/") for item in paths if item.startswith(path))
-        return create_listing(*(name + slash for name, slash, _ in names))
-
-    expectation = pytest.raises(UsageError, match="Zarr store") if is_refused else contextlib.nullcontext()
-    with serve_responses(get_response) as port, expectation:
-        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == dict.fromkeys(paths, DATA)
-
-
-@pytest.mark.parametrize(
-    ("name", "headers"),
-    [("menu.shtml", {}), ("menu.inc", {"Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"})],
-)
-def test_page_of_links_is_a_file(cluster, name, headers):
-    body = b'<a href="a">a</a>'
-    response = 200, {"Content-Type": "text/html"} | headers, body
-    assert import_site(cluster, {"/study/": create_listing(name), f"/study/{name}": response}) == {name: body}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no response reveals the unlisted name")
-@pytest.mark.parametrize("name", [".bidsignore", "a~"])
-def test_file_that_the_listing_hides_is_imported(cluster, name):
-    site = {"/study/": create_listing("b"), "/study/b": DATA, f"/study/{name}": DATA}
-    with contextlib.suppress(UsageError):
-        assert import_site(cluster, site) == {"b": DATA, name: DATA}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page equals a generated listing")
-def test_index_file_of_links_does_not_hide_a_file(cluster):
-    page = '<a href="a">a</a>'
-    site = {"/study/": page, "/study/index.html": page, "/study/a": DATA, "/study/b": DATA}
-    with contextlib.suppress(UsageError):
-        assert "b" in import_site(cluster, site)
-
-
-def test_index_file_of_links_is_a_listing(cluster):
-    """A static host has no other."""
-    page = 200, {"Content-Type": "text/html", "ETag": '"1"'}, b'<a href="a">a</a>'
-    assert import_site(cluster, {"/study/": page, "/study/index.html": page, "/study/a": DATA}) == {"a": DATA}
-
-
-@pytest.mark.parametrize("failure", [NO_RESPONSE, (502, {}, b"")], ids=["dropped", "dropped_behind_proxy"])
-def test_server_that_drops_requests_for_dot_files(cluster, failure):
-    site = {"/study/": create_listing("a"), "/study/a": DATA}
-    site |= {"/array/": create_listing("0.0"), "/array/0.0": DATA}
-    with serve_responses(lambda request: failure if "/." in request.path else site.get(request.path)) as port:
-        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == {"a": DATA}
-        with pytest.raises(UsageError, match="Zarr store"):
-            import_url(cluster, f"http://127.0.0.1:{port}/array/")
-
-
-def test_server_that_drops_requests_for_absent_files_serves_zarr_metadata(cluster):
-    site = {"/study/": create_listing("0"), "/study/0": DATA, "/study/.zarray": b"{}"}
-    with serve_responses(lambda request: site.get(request.path, NO_RESPONSE)) as port:
-        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == {"0": DATA, ".zarray": b"{}"}
-
-
-@pytest.mark.parametrize("is_outage", [False, True])
-def test_transient_failure_does_not_hide_zarr_metadata(cluster, is_outage):
-    site = {"/study/": create_listing("a"), "/study/a": DATA, "/study/.zgroup": b"{}"}
-    failed_paths = []
-
-    def get_response(request):
-        if (request.path.endswith(".zgroup") or (is_outage and failed_paths)) and len(failed_paths) < 8:
-            failed_paths.append(request.path)
-            return NO_RESPONSE
-        return site.get(request.path)
-
-    with serve_responses(get_response) as port:
-        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == {"a": DATA, ".zgroup": b"{}"}
-
-
 def test_time_before_the_range_of_a_manifest_is_imported_as_unknown(cluster):
     response = 200, {"Last-Modified": "Mon, 01 Jan 1601 00:00:00 GMT"}, DATA
     assert import_site(cluster, {"/a": response}, "/a") == {"a": DATA}
@@ -264,11 +171,10 @@ def test_time_before_the_range_of_a_manifest_is_imported_as_unknown(cluster):
 
 def test_dvc_file_is_refused_only_without_its_data(cluster):
     pointer = b"outs:\n- md5: 0123456789abcdef0123456789abcdef\n  path: a\n"
-    site = {"/study/": create_listing("a.dvc"), "/study/a.dvc": pointer}
+    site = {"/study/a.dvc": pointer, "/study/a": DATA}
     with pytest.raises(UsageError, match="DVC pointer"):
-        import_site(cluster, site)
-    site |= {"/study/": create_listing("a", "a.dvc"), "/study/a": DATA}
-    assert import_site(cluster, site) == {"a": DATA, "a.dvc": pointer}
+        import_site(cluster, site, listed_paths=["a.dvc"])
+    assert import_site(cluster, site, listed_paths=["a", "a.dvc"]) == {"a": DATA, "a.dvc": pointer}
 
 
 def test_length_in_a_head_response_is_not_trusted(cluster):
@@ -327,7 +233,7 @@ def get_s3_response(objects, request):
             f'<Contents><Key>{key}</Key><Size>{len(data)}</Size><ETag>"1"</ETag>'
             "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
             for key, data in objects.items()
-            if key.startswith(prefix[0]) and "/" not in key.removeprefix(prefix[0])
+            if key.startswith(prefix[0])
         ]
         return (
             f"<ListBucketResult><KeyCount>{len(items)}</KeyCount>{''.join(items)}</ListBucketResult>".encode()
@@ -342,7 +248,11 @@ def get_s3_response(objects, request):
         ({"study": b""}, "study", None),
         ({"study": b"data"}, "study/", None),
         ({"study": b"data"}, "study", "both an object and a directory"),
-        ({"study/a?versionId=null": DATA[::-1]}, "study", "another object"),
+        ({"study/a/b": b"data"}, "study", "a: it is both a file and a directory"),
+        ({"study/b//c": b"data"}, "study", "no valid file name"),
+        ({"study//c": b"data"}, "study", "no valid file name"),
+        ({"study/../c": b"data"}, "study", "no valid file name"),
+        ({"study/b/": b"data"}, "study", "no valid file name"),
     ],
 )
 def test_ambiguous_keys_are_not_misread(cluster, extra_objects, url, message):
@@ -358,51 +268,44 @@ def test_ambiguous_keys_are_not_misread(cluster, extra_objects, url, message):
         assert cluster.read_files(name) == {"a": DATA}
 
 
-def test_prefix_without_keys_is_an_empty_directory(cluster):
-    def get_response(request):
-        response = get_s3_response({"study/a": DATA}, request)
-        if parse_qs(urlsplit(request.path).query).get("prefix") == ["study/"]:
-            prefix = b"<CommonPrefixes><Prefix>study/empty/</Prefix></CommonPrefixes>"
-            return response.replace(b"<Contents>", prefix + b"<Contents>")
-        return response
+@pytest.mark.parametrize("operation", ["list", "get"])
+@pytest.mark.parametrize(("code", "expected_status"), [("ExpiredToken", 2), ("RequestTimeout", 0)])
+def test_bad_request_is_permanent_unless_it_is_a_timeout(cluster, operation, code, expected_status):
+    failures = [(400, {}, f"<Error><Code>{code}</Code><Message>{code}</Message></Error>".encode())]
 
-    name = create_dataset_name()
+    def get_response(request):
+        is_selected = "Range" in request.headers if operation == "get" else "list-type" in request.path
+        return failures.pop() if is_selected and failures else get_s3_response({"study/a": DATA}, request)
+
     with serve_responses(get_response) as port:
         environment = cluster.environment | create_client_environment(port)
-        cluster.run_pinch("publish", "s3://bucket/study", name, environment=environment)
-    assert "empty" in cluster.run_pinch("ls", name).stdout
+        arguments = ["publish", "s3://bucket/study/", create_dataset_name()]
+        result = cluster.run_pinch(*arguments, environment=environment, check=False)
+    assert (result.returncode, code in result.stderr) == (expected_status, bool(expected_status)), (
+        result.stderr
+    )
+    assert not failures
 
 
-def test_ftp_server_without_abor_serves_a_file_of_several_chunks(cluster):
-    data = create_random_bytes(max(2 * CHUNK_BYTES, 6 << 20) + 1, 0)
-    listings = {"": b"type=dir; study\r\n", "study": b"type=file;size=%d; a\r\n" % len(data)}
+def test_other_revision_is_refused_although_the_server_ignores_if_match(cluster):
+    def get_response(request):
+        is_read = "Range" in request.headers
+        return (200, {"ETag": '"2"'}, DATA[::-1]) if is_read else get_s3_response({"study/a": DATA}, request)
 
-    class Handler(socketserver.StreamRequestHandler):
-        def handle(self):
-            offset = 0
-            with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", 0)) as listener:
-                self.wfile.write(b"220 ready\r\n")
-                for line in self.rfile:
-                    command, _, argument = line.decode().strip().partition(" ")
-                    reply = "200 ok"
-                    if command == "PASV":
-                        reply = "227 (127,0,0,1,{},{})".format(*divmod(listener.getsockname()[1], 256))
-                    elif command == "REST":
-                        offset, reply = int(argument), "350 ok"
-                    elif command == "ABOR":
-                        return
-                    elif command in ("MLSD", "RETR"):
-                        self.wfile.write(b"150 ok\r\n")
-                        with listener.accept()[0] as connection, contextlib.suppress(OSError):
-                            is_listing = command == "MLSD"
-                            connection.sendall(listings[argument.strip("/")] if is_listing else data[offset:])
-                        offset, reply = 0, "226 done"
-                    self.wfile.write(f"{reply}\r\n".encode())
+    with serve_responses(get_response) as port:
+        environment = cluster.environment | create_client_environment(port)
+        arguments = ["publish", "s3://bucket/study/", create_dataset_name()]
+        result = cluster.run_pinch(*arguments, environment=environment, check=False)
+    assert result.returncode == 2 and "changed during the publish" in result.stderr, result.stderr
 
-    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
-    server.daemon_threads, server.server_port = True, server.server_address[1]
-    with serve_in_thread(server) as port:
-        assert import_url(cluster, f"ftp://127.0.0.1:{port}/study") == {"a": data}
+
+def test_directory_of_another_backend_is_imported(cluster):
+    root, files = f"memory://{create_dataset_name()}", {"a.txt": DATA, "a/b/c": b"1", "private/d": b"2"}
+    fsspec.filesystem("memory").pipe({f"{root}/{path}": data for path, data in files.items()})
+    assert import_url(cluster, root, "private") == {"a.txt": DATA, "a/b/c": b"1"}
+    assert import_url(cluster, f"{root}/a.txt") == {"a.txt": DATA}
+    with pytest.raises(UsageError, match="a: it is a directory"):
+        import_url(cluster, root, listed_paths=["a"])
 
 
 @pytest.mark.parametrize("ending", ["timeout", "signal"])

@@ -74,8 +74,15 @@ def serve_in_thread(server):
             server.shutdown()
 
 
-def run_proxy(port, is_forwarded):
-    """Close a connection in place of each part of a response for which `is_forwarded` returns False."""
+def run_proxy(port, is_forwarded, record_request=bool):
+    """Close a connection in place of each part of a response for which `is_forwarded` returns False.
+
+    `record_request` receives each part of a request.
+    """
+
+    def forward_request(data):
+        record_request(data)
+        return True
 
     def copy_data(source, destination, is_allowed):
         with contextlib.suppress(OSError):
@@ -85,7 +92,7 @@ def run_proxy(port, is_forwarded):
 
     def handle_connection(client, *_):
         with socket.create_connection(("127.0.0.1", port)) as server:
-            threading.Thread(target=copy_data, args=(client, server, bool), daemon=True).start()
+            threading.Thread(target=copy_data, args=(client, server, forward_request), daemon=True).start()
             copy_data(server, client, is_forwarded)
 
     return serve_in_thread(socketserver.ThreadingTCPServer(("127.0.0.1", 0), handle_connection))

@@ -7,8 +7,8 @@ from types import SimpleNamespace
 import pytest
 from fsspec import AbstractFileSystem
 
-from pinch.tools.publisher.remote_files import RemoteFiles
-from pinch.tools.publisher.source import SourceError
+from pinch.tools.publisher.remote.files import LINK_PROBLEM
+from pinch.tools.publisher.remote.fsspec_files import FsspecFiles
 
 MODES = {"regular": stat.S_IFREG | 0o644, "untyped": 0o644, "pipe": stat.S_IFIFO | 0o644}
 
@@ -19,21 +19,18 @@ class FakeSftpFileSystem(AbstractFileSystem):
     def __init__(self):
         """Like paramiko's `SSHClient.connect`, it accepts no option of fsspec."""
         super().__init__()
-
-    @staticmethod
-    def _decode_stat(attributes, parent_path=None):
-        return {"name": f"{parent_path}/{attributes.filename}", "type": "file", "size": 0}
+        self.ftp = SimpleNamespace(stat=lambda path: SimpleNamespace(st_mode=MODES[path.rpartition("/")[2]]))
 
     def ls(self, path, detail=False):
-        return [
-            self._decode_stat(SimpleNamespace(filename=name, st_mode=MODES[name]), path) for name in MODES
-        ]
+        return [{"name": f"{path}/{name}", "type": "file", "size": 0} for name in MODES]
 
 
 @pytest.mark.parametrize("protocol", FakeSftpFileSystem.protocol)
 def test_regular_files_are_listed_and_a_named_pipe_is_refused(monkeypatch, protocol):
     monkeypatch.setitem(importlib.import_module("fsspec.registry")._registry, protocol, FakeSftpFileSystem)
-    children = dict(RemoteFiles(f"{protocol}://127.0.0.1/study", 1).list_directory(b""))
-    assert [children[name]().path for name in (b"regular", b"untyped")] == [b"regular", b"untyped"]
-    with pytest.raises(SourceError, match="pipe: it is a link or a special file"):
-        children[b"pipe"]()
+    listing = FsspecFiles(f"{protocol}://127.0.0.1/study", 1).iterate_listing(lambda path: False)
+    assert {item.path: item.problem for item in listing} == {
+        b"regular": "",
+        b"untyped": "",
+        b"pipe": LINK_PROBLEM,
+    }

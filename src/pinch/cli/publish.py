@@ -1,6 +1,7 @@
 """`pinch publish`."""
 
 import os
+import re
 from pathlib import Path
 from urllib.parse import unquote_to_bytes
 
@@ -56,6 +57,12 @@ def convert_file_url(location: str) -> str:
     return os.fsdecode(unquote_to_bytes(os.fsencode(path)))
 
 
+def parse_sha256(context: click.Context, parameter: click.Parameter, text: str | None) -> str | None:
+    if text is not None and not re.fullmatch("[0-9a-fA-F]{64}", text):
+        raise click.BadParameter("expected 64 hexadecimal digits, as `sha256sum` prints them")
+    return text and text.lower()
+
+
 @click.command()
 @click.argument("locations", metavar="[SOURCE]", nargs=-1)
 @click.argument("name")
@@ -73,6 +80,14 @@ def convert_file_url(location: str) -> str:
 )
 @overwrite_option
 @exclude_option
+@click.option(
+    "--files-from",
+    metavar="FILE",
+    help="Import exactly these paths below the URL, one on a line. HTTP and FTP directories need it.",
+)
+@click.option(
+    "--sha256", metavar="HEX", callback=parse_sha256, help="Refuse an archive that has another checksum."
+)
 @click.option(
     "--include-git", is_flag=True, help="Also publish each .git, with its history and any credentials in it."
 )
@@ -97,6 +112,8 @@ def command(
     remove_damaged: bool,
     overwrite: bool,
     exclude: tuple[str, ...],
+    files_from: str | None,
+    sha256: str | None,
     include_git: bool,
     allow_removal: bool,
     allow_hard_links: bool,
@@ -119,13 +136,25 @@ def command(
         raise UsageError("--exclude applies to SOURCE, not to the paths of --remove")
     prefix = derivation.directory if derivation else b""
     location = convert_file_url(locations[0]) if locations else None
+    if (files_from is not None or sha256) and not URL_PATTERN.match(location or ""):
+        raise UsageError("--files-from and --sha256 apply to a SOURCE that is a URL, and not a file:// one")
     source: Source
     if location is None:
         source = EmptySource()
     elif URL_PATTERN.match(location):
-        from pinch.tools.publisher.remote_source import RemoteSource
+        from pinch.tools.publisher.remote.file_list import read_file_list
+        from pinch.tools.publisher.remote.source import RemoteSource
 
-        source = RemoteSource(location, exclude, include_git, prefix, timeout, allow_hard_links)
+        source = RemoteSource(
+            location,
+            exclude,
+            include_git,
+            prefix,
+            timeout,
+            allow_hard_links,
+            listed_paths=() if files_from is None else read_file_list(files_from),
+            sha256=sha256 or "",
+        )
     elif location:
         source = LocalSource(Path(location), exclude, include_git, allow_hard_links, prefix)
     else:  # An unset shell variable must not mean the working directory.

@@ -20,7 +20,8 @@ CACHE_KIBIBYTES = 16 << 10
 def open_spool() -> Iterator[sqlite3.Connection]:
     """SQLite creates the file once its cache is full, and unlinks it at once."""
     try:
-        with contextlib.closing(sqlite3.connect("")) as database:
+        # A remote source's scan is resumed by one thread after another.
+        with contextlib.closing(sqlite3.connect("", check_same_thread=False)) as database:
             database.executescript(
                 f"PRAGMA temp_store = FILE; PRAGMA journal_mode = OFF; PRAGMA cache_size = -{CACHE_KIBIBYTES}"
             )

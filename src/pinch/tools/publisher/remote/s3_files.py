@@ -1,0 +1,116 @@
+"""Lists and reads the objects below an S3 prefix. s3fs provides the client and its settings."""
+
+import contextlib
+import os
+from collections.abc import Callable, Iterator
+from functools import cached_property, partial
+from typing import Any
+
+from fsspec.asyn import sync
+from fsspec.core import url_to_fs
+
+from pinch.model.digest import CHUNK_BYTES
+from pinch.tools.publisher.remote.files import CHANGE_PROBLEM, ListedPath, RemoteFiles, create_remote_file
+from pinch.tools.publisher.remote.timeouts import create_timeout_options
+from pinch.tools.publisher.source import Piece, SourceError, SourceFile, create_directory, create_source_error
+
+
+class S3Files(RemoteFiles):
+    @cached_property
+    def _location(self) -> tuple[Any, str, str, str | None]:
+        """The file system, the bucket, the key without a final slash, and the URL's version ID."""
+        options = create_timeout_options("s3", self._stall_seconds)
+        file_system, path = url_to_fs(self.url, skip_instance_cache=True, **options)
+        file_system.retries = 1  # Its own attempts would precede the first retry of `_call`.
+        bucket, key, version_id = file_system.split_path(path)
+        return file_system, bucket, key.rstrip("/"), version_id
+
+    def _open_connection(self) -> bool:
+        return bool(self._location)
+
+    def _is_read_conditional(self, file: SourceFile) -> bool:
+        return True
+
+    def find_file_name(self) -> bytes:
+        key = self._call(b"", lambda: self._location[2])
+        if not key or self.url.endswith("/"):
+            return b""
+        try:
+            file = self.fetch_file(b"")
+        except SourceError:  # If it is not absent, the listing fails in the same way, and says why.
+            return b""
+        if not self._has_children(b""):
+            return os.fsencode(key.rpartition("/")[2])
+        if file.size:
+            problem = "it is both an object and a directory: end the URL with a slash for the directory"
+            raise create_source_error(self.root, b"", problem)
+        return b""
+
+    def has_path(self, path: bytes) -> bool:
+        return super().has_path(path) or (not self.file_name and self._has_children(path))
+
+    def iterate_listing(self, is_skipped: Callable[[bytes], bool]) -> Iterator[ListedPath]:
+        """Without a delimiter, one request returns 1,000 keys, however many directories they are in."""
+        prefix = self._get_prefix(b"")
+        options: dict[str, str] = {}
+        while True:
+            page = self._call(b"", partial(self._request_page, prefix, **options))
+            for item in page.get("Contents", ()):
+                path = os.fsencode(item["Key"].removeprefix(prefix))
+                if item["Size"] or not item["Key"].endswith("/"):
+                    yield ListedPath(path, _describe_object(path, item["Size"], item))
+                elif path:  # A marker of a directory.
+                    yield ListedPath(path[:-1], create_directory(path[:-1]))
+            if not page.get("IsTruncated"):
+                return
+            options = {"ContinuationToken": page["NextContinuationToken"]}
+
+    def _get_prefix(self, path: bytes) -> str:
+        return f"{key}/" if (key := self._get_remote_path(self._location[2], path)) else ""
+
+    def _has_children(self, path: bytes) -> bool:
+        with contextlib.suppress(SourceError):  # Reading an object may be permitted, and listing not.
+            page = self._call(path, partial(self._request_page, self._get_prefix(path), MaxKeys=1))
+            return bool(page.get("Contents"))
+        return False
+
+    def _request_page(self, prefix: str, **options: object) -> dict[str, Any]:
+        file_system, bucket, *_ = self._location
+        return dict(
+            file_system.call_s3(
+                "list_objects_v2", Bucket=bucket, Prefix=prefix, **options, **file_system.req_kw
+            )
+        )
+
+    def _request_object(self, method: str, path: bytes, **options: str) -> dict[str, Any]:
+        file_system, bucket, key, version_id = self._location
+        options |= {"VersionId": version_id} if version_id else {}
+        key = self._get_remote_path(key, path)
+        return dict(file_system.call_s3(method, Bucket=bucket, Key=key, **options, **file_system.req_kw))
+
+    def _request_file(self, path: bytes) -> SourceFile:
+        response = self._request_object("head_object", path)
+        return _describe_object(path, response["ContentLength"], response)
+
+    def _request_range(self, piece: Piece) -> bytes:
+        file, offset = piece.file, piece.chunk_index * CHUNK_BYTES
+        options = {"IfMatch": f'"{file.validator}"'} if file.validator else {}
+        byte_range = f"bytes={offset}-{offset + piece.size - 1}"
+        response = self._request_object("get_object", file.path, Range=byte_range, **options)
+
+        async def read_body() -> bytes:
+            with contextlib.closing(response["Body"]):
+                if _get_etag(response) != file.validator != "":  # The server ignores If-Match.
+                    raise create_source_error(self.root, file.path, CHANGE_PROBLEM)
+                return bytes(await response["Body"].read())
+
+        data: bytes = sync(self._location[0].loop, read_body)
+        return data
+
+
+def _get_etag(fields: dict[str, Any]) -> str:
+    return str(fields.get("ETag", "")).strip('"')
+
+
+def _describe_object(path: bytes, size: int, fields: dict[str, Any]) -> SourceFile:
+    return create_remote_file(path, size, fields.get("LastModified"), _get_etag(fields))
