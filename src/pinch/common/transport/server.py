@@ -33,9 +33,20 @@ BODY_TIMEOUT_SECONDS = 120
 T = TypeVar("T")
 ProtocolFactory = Callable[[], asyncio.Protocol]
 
-# The client is told about its malformed request. The log is not, since the quoted bytes may hold a token.
+
+def _is_node_error(record: logging.LogRecord) -> bool:
+    """Return False for aiohttp's reports of a client's malformed request or disconnect.
+
+    The former may quote a token. The latter also arise outside any handler, while aiohttp discards an unread
+    body, and a read that begins after the disconnect raises a plain RuntimeError.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    is_closed = type(error) is RuntimeError and str(error) == "Connection closed."
+    return not (is_closed or isinstance(error, HttpProcessingError | ConnectionError))
+
+
 logger = logging.getLogger(__name__)
-logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
+logger.addFilter(_is_node_error)
 
 
 def get_claims(request: web.Request) -> Claims:
