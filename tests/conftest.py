@@ -14,8 +14,11 @@ import pytest
 
 pytest.register_assert_rewrite("tests.support")
 
+from pinch.common.transport.timeouts import TIMEOUT_FACTOR_VARIABLE  # noqa: E402
 from tests.support.cluster import Cluster  # noqa: E402
 from tests.support.users import NOBODY_ID  # noqa: E402
+
+TIMEOUT_FACTOR = "5"
 
 # pynwb's first import writes a pickle to a shared cache, which a concurrent import would read half written.
 os.environ["PYNWB_NO_CACHE_DIR"] = "1"
@@ -29,6 +32,13 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if item.path.parent.name == "faults":
             item.add_marker(pytest.mark.low_load)
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    """Fault tests have the product's timeouts. In the others, a slow node must not count as a failed one."""
+    is_fault_test = item.path.is_relative_to(Path(__file__).with_name("faults"))
+    os.environ[TIMEOUT_FACTOR_VARIABLE] = "1" if is_fault_test else TIMEOUT_FACTOR
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -71,7 +81,10 @@ def restore_child_signal_actions():
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """One cluster for all tests of an xdist worker. Publish under new names, and inject no faults."""
-    with Cluster(tmp_path_factory.mktemp("cluster")) as shared_cluster:
+    with contextlib.ExitStack() as stack:
+        with pytest.MonkeyPatch.context() as patch:  # A fault test may be the first to request it.
+            patch.setenv(TIMEOUT_FACTOR_VARIABLE, TIMEOUT_FACTOR)
+            shared_cluster = stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster")))
         yield shared_cluster
     shutil.rmtree(shared_cluster.directory)
 

@@ -1,7 +1,13 @@
 """A token works until it is revoked, and never afterwards."""
 
 from checker.history import Event, select_events
-from checker.promises.queries import Violations, overlaps_outage, select_outages, was_refused_in_outage
+from checker.promises.queries import (
+    Violations,
+    is_unconfirmed_revocation,
+    overlaps_outage,
+    select_outages,
+    was_refused_in_outage,
+)
 
 REFUSED_STATUS = 77
 
@@ -14,7 +20,8 @@ def check_revocation(events: list[Event]) -> Violations:
         if not revocation or use["end"] < revocation["start"]:
             expected = {0}
         else:
-            expected = {REFUSED_STATUS} if revocation["status"] == 0 else {0, REFUSED_STATUS}
+            is_recorded = revocation["status"] == 0 or is_unconfirmed_revocation(revocation)
+            expected = {REFUSED_STATUS} if is_recorded else {0, REFUSED_STATUS}
         if was_refused_in_outage(use, outages):
             continue
         if use["status"] not in expected | ({69} if overlaps_outage(use, outages) else set()):

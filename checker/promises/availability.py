@@ -4,6 +4,7 @@ from checker.history import Event, select_events
 from checker.promises.queries import (
     Violations,
     get_pinned_version,
+    is_unconfirmed_revocation,
     overlaps_outage,
     select_operations,
     select_outages,
@@ -63,6 +64,9 @@ def check_availability(events: list[Event]) -> Violations:
             yield event, f"the {kind} hung: {event['stderr'][-600:]}"
         elif kind == "run" and event["status"] != 0 and event["phase"] == "load" and not may_fail(event):
             yield event, f"the run failed with status {event['status']}: {event['stderr'][-600:]}"
+        elif kind == "revocation" and is_unconfirmed_revocation(event):
+            if not overlaps_outage(event, select_events(events, "fault")):
+                yield event, f"the revocation is unconfirmed without a fault: {event['stderr'][-600:]}"
         elif kind in ("publish", "listing", "token_creation", "revocation") and event["status"] != 0:
             if not event["was_killed"] and not overlaps_outage(event, outages):
                 yield event, f"the {kind} failed with status {event['status']}: {event['stderr'][-600:]}"

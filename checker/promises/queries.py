@@ -65,6 +65,11 @@ def overlaps_outage(event: Event, outages: list[Event]) -> bool:
     return any(outage["start"] < event["end"] and event["start"] < outage["end"] for outage in outages)
 
 
+def is_unconfirmed_revocation(event: Event) -> bool:
+    """Every replica has such a revocation, but a storage node may lack it."""
+    return event["status"] == 69 and "storage node(s) have not confirmed" in event["stderr"]
+
+
 def was_refused_in_outage(event: Event, outages: list[Event]) -> bool:
     """Status 75 is documented for an admission that no replica answers."""
     is_silent = event["status"] == 75 and "has not answered" in event["stderr"]

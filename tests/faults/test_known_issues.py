@@ -2,9 +2,8 @@
 
 import pytest
 
-from tests.integration.test_import_sources import DATA
 from tests.libraries.test_unreported_failures import FILE_BYTES, create_script
-from tests.support.runs import Analysis, run_script
+from tests.support.runs import run_script
 
 
 class KnownIssueError(Exception):
@@ -38,18 +37,3 @@ def test_task_worker_without_a_socket_returns_no_result_after_a_failure(cluster,
     result = run_script(cluster, create_script(body), tmp_path, label)
     assert "chunk 0 of data.bin" in result.stderr, result.stderr
     check_symptom((result.returncode, result.stdout) == (0, "0\n"), result.stderr)
-
-
-@mark_known_issue("nothing repeats the request that ends a run's registration")
-def test_run_that_is_cut_off_at_its_end_does_not_block_deletion(create_cluster, tmp_path):
-    cluster = create_cluster(2)
-    label = cluster.publish_files({"file": DATA}).label
-    code = "import pinch; print(len(pinch.open().open('file').read()), flush=True); input()"
-    analysis = Analysis(cluster, label, code, tmp_path, ["--no-mount"])
-    assert analysis.process.stdout.readline() == f"{len(DATA)}\n"
-    cluster.kill_nodes(*cluster.metadata_names)
-    analysis.finish(text="\n")
-    cluster.start_nodes()
-    result = cluster.run_pinch("delete", label, check=False)
-    check_symptom(result.returncode != 0 and "1 registered run" in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr

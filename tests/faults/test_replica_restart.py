@@ -37,12 +37,15 @@ def test_replica_restarts_while_another_is_silent_or_without_its_disk(create_clu
     assert version.dataset_name.encode() in request_path(cluster, "metadata-1", "/v1/datasets")[1]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a crashed replica's disk may be rolled back")
-def test_replica_restarts_after_a_crash_while_another_is_down(create_cluster):
+def test_replica_that_crashes_while_another_is_down_waits_for_that_one(create_cluster):
+    """The crashed replica's disk may be rolled back, and the two that run cannot tell."""
     cluster = create_cluster(2, embedded_metadata=False)
-    cluster.publish_files({"file": b"content"})
     cluster.kill_nodes("metadata-2")
-    wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum")
+    version = cluster.publish_files({"file": b"content"})
     cluster.kill_nodes("metadata-1")
     cluster.start_node("metadata-1")
-    wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum", 30)
+    remedy = b"systemctl start pinch-metadata-2"
+    wait_until(lambda: remedy in request_path(cluster, "metadata-1", "/v1/replica/state")[1], "the remedy")
+    assert request_path(cluster, "metadata-1", "/v1/datasets")[0] == 503
+    cluster.start_nodes()
+    assert cluster.read_files(version.label) == {"file": b"content"}

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from pinch.common.errors import UsageError
 from pinch.common.system.files import read_checked_file, write_checked_file
 from pinch.common.transport.client import connect_cluster, decode_message
 from pinch.common.transport.revocations import MAX_REVOCATION_COUNT, RevocationRequest, RevocationResult
@@ -23,6 +22,7 @@ from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.cluster.backup import fetch_backup
 from pinch.tools.datasets import fetcher as fetcher_module
 from tests.support.faults import replace_disk, save_disk
+from tests.support.runs import Analysis
 from tests.support.trees import create_random_files
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, send_request
@@ -241,8 +241,8 @@ def test_backup_without_a_revision_undoes_no_later_change(create_cluster, tmp_pa
     assert cluster.run_pinch("versions", "study", "--json").stdout == listing
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="neither copy records when its tags changed")
-def test_later_backup_without_a_revision_is_restored_if_only_tags_differ(create_cluster):
+def test_later_backup_without_a_revision_is_restored_on_empty_disks_if_only_tags_differ(create_cluster):
+    """Neither it nor a surviving disk records when its tags changed."""
     cluster = create_cluster(2, embedded_metadata=False)
     cluster.publish_files(FIRST_FILES, "study")
     wait_for_catalog(cluster, "metadata-0")
@@ -250,19 +250,41 @@ def test_later_backup_without_a_revision_is_restored_if_only_tags_differ(create_
     cluster.run_pinch("tag", "study@1", "paper")
     backup = replace(call_cluster(fetch_backup, cluster.config), revision=0)
     bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
+    with pytest.raises(ConflictError, match="start again with three empty data directories"):
+        call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+    bootstrap_replicas(cluster, cluster.metadata_names)
     call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
     assert cluster.read_files("study@paper") == FIRST_FILES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended job looks like a suspended one")
-def test_restored_version_without_a_job_is_deleted_without_force(create_cluster, tmp_path):
+def test_deletion_of_a_restored_version_needs_force(create_cluster, tmp_path):
+    """The restored catalog cannot tell an ended job from a suspended one."""
     cluster = create_cluster(2)
     label = cluster.publish_files(FIRST_FILES, "study").label
     with Run(cluster.config, label):
         backup_file = write_backup(cluster, tmp_path)
     bootstrap_replicas(cluster, cluster.metadata_names)
     restore_backup(cluster, backup_file)
-    assert cluster.run_pinch("delete", label, check=False).returncode == 0
+    result = cluster.run_pinch("delete", label, check=False)
+    assert (result.returncode, "--force" in result.stderr) == (1, True), result.stderr
+    assert cluster.read_files(label) == FIRST_FILES
+    cluster.run_pinch("delete", label, "--force")
+    assert cluster.list_versions("study") == []
+
+
+def test_run_that_is_cut_off_at_its_end_blocks_deletion_without_force(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    version = cluster.publish_files({"file": b"content"})
+    code = "import pinch; print(pinch.open().open('file').read().decode(), flush=True); input()"
+    analysis = Analysis(cluster, version.label, code, tmp_path, ["--no-mount"])
+    assert analysis.process.stdout.readline() == "content\n"
+    cluster.kill_nodes(*cluster.metadata_names)
+    analysis.finish(text="\n")
+    cluster.start_nodes()
+    result = cluster.run_pinch("delete", version.label, check=False)
+    assert result.returncode == 1 and "1 registered run" in result.stderr and "--force" in result.stderr
+    cluster.run_pinch("delete", version.label, "--force")
+    assert cluster.list_versions(version.dataset_name) == []
 
 
 def test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transaction(create_cluster):
@@ -277,7 +299,6 @@ def test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transact
     assert len(result.token_ids) == 2 * len(users)
 
 
-@pytest.mark.xfail(strict=True, raises=UsageError, reason="a revocation is one transaction")
 def test_user_with_thousands_of_node_tokens_is_revoked(create_cluster):
     async def revoke_user(metadata):
         request = TokenRequest("node", None, "user", None)

@@ -16,6 +16,11 @@ def start_runs(cluster):
     return Run(replace(cluster.config, token=token), label), Run(cluster.config, label)
 
 
+def revoke_without_node(cluster, name):
+    result = cluster.run_pinch("token", "revoke", "--user=ada", check=False)
+    assert (result.returncode, f"have not confirmed: {name}." in result.stderr) == (69, True), result.stderr
+
+
 def get_read_status(cluster, run, name):
     """Return None while the node does not listen."""
     try:
@@ -44,12 +49,11 @@ def test_restarted_storage_node_learns_revocations_before_it_listens(create_clus
     path = cluster.get_data_directory("storage-0") / "checkpoint.bin"
     wait_until(lambda: path.exists() and b"storage-1" in path.read_bytes(), "the saved placement")
     cluster.kill_nodes("storage-0")
-    result = cluster.run_pinch("token", "revoke", "--user=ada")
+    revoke_without_node(cluster, "storage-0")
     cluster.kill_nodes("storage-1" if has_replica else "metadata-0")
     cluster.start_node("storage-0")
     assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") == 401
     assert get_read_status(cluster, other_run, "storage-0") == 200
-    assert "storage-0" in result.stderr and "not confirmed" in result.stderr
 
 
 def test_storage_node_without_a_replica_learns_revocations_from_another(create_cluster):
@@ -58,7 +62,7 @@ def test_storage_node_without_a_replica_learns_revocations_from_another(create_c
     path = cluster.get_data_directory("storage-0") / "checkpoint.bin"
     wait_until(lambda: path.exists() and b"storage-1" in path.read_bytes(), "the saved placement")
     cluster.kill_nodes("storage-0")
-    cluster.run_pinch("token", "revoke", "--user=ada")
+    revoke_without_node(cluster, "storage-0")
     path = cluster.get_data_directory("storage-1") / "checkpoint.bin"
     wait_until(lambda: b"user:ada" in path.read_bytes(), "the saved revocation")
     cluster.kill_nodes("storage-1", "metadata-0")
@@ -93,18 +97,18 @@ def test_storage_node_without_the_endpoint_has_not_confirmed_a_revocation(create
     cluster.kill_nodes("storage-0")
     cluster.start_node("storage-0", ["env", f"PYTHONPATH={tmp_path}"])
     cluster.wait_until_healthy()
-    assert "have not confirmed: storage-0" in cluster.run_pinch("token", "revoke", "--user=ada").stderr
+    revoke_without_node(cluster, "storage-0")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a partition looks like a total outage")
-def test_storage_node_that_reaches_no_other_node_refuses_a_revoked_token(create_cluster):
+def test_revocation_fails_until_a_node_that_may_serve_the_token_has_confirmed(create_cluster):
+    """An isolated node cannot tell a partition from an outage, which running jobs must survive."""
     cluster = create_cluster(2)
     revoked_run, _ = start_runs(cluster)
     cluster.kill_nodes("storage-0")
-    cluster.run_pinch("token", "revoke", "--user=ada")
+    revoke_without_node(cluster, "storage-0")
     cluster.kill_nodes("storage-1", "metadata-0")
     cluster.start_node("storage-0")
-    status = wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response")
-    if status == 200:
-        pytest.fail("storage-0 has served the revoked token")
-    assert status in (401, 503)
+    assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") == 200
+    cluster.start_nodes()
+    cluster.run_pinch("token", "revoke", "--user=ada")
+    assert get_read_status(cluster, revoked_run, "storage-0") == 401

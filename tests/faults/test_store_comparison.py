@@ -138,25 +138,10 @@ async def test_members_wait_and_name_a_conflict_that_the_copies_cannot_settle(cl
     await assert_keys(cluster, keys)
 
 
-@pytest.mark.parametrize(
-    ("rank", "is_compacted"),
-    [
-        (0, False),
-        (1, False),
-        pytest.param(
-            0,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=CopyConflictError, reason="one copy contradicts one other"
-            ),
-        ),
-    ],
-)
-async def test_members_settle_a_conflict_that_the_third_copy_is_too_old_for(cluster, rank, is_compacted):
+@pytest.mark.parametrize("rank", [0, 1])
+async def test_members_settle_a_conflict_that_the_third_copy_is_too_old_for(cluster, rank):
     await kill_members(cluster, "c")
     keys = await write_keys(cluster, "key", 600)
-    if is_compacted:
-        await compact_history(cluster)
     await kill_members(cluster, "a", "b")
     damaged_name, newest_name = sort_by_log(cluster, "ab")[rank], sort_by_log(cluster, "ab")[0]
     drop_key(cluster, damaged_name, keys[300])

@@ -75,7 +75,7 @@ async def test_refusal_by_a_peer_is_no_confirmation(error_type):
             raise error_type(name)
         raise UnavailableError(name)
 
-    async def hash_receipts(key, revision, timeout_seconds):
+    async def hash_receipts(key, revision):
         return b"digest"
 
     answers = []

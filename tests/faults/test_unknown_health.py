@@ -416,7 +416,6 @@ def test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name(crea
         enrolled = decode_message(call_metadata(cluster.config, "POST", "/v1/caches", message)[1], Enrollment)
         token = enrolled.settings.token
         assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 200
-        # A revocation by ID depends on no clock.
         result = cluster.run_pinch("token", "revoke", "--user", "cache")
         assert verifier.decode_token(token).token_id in result.stdout
         assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 401

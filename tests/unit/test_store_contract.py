@@ -10,6 +10,7 @@ import pytest
 import pytest_asyncio
 
 from pinch.common.errors import UsageError
+from pinch.common.transport.timeouts import TIMEOUT_FACTOR_VARIABLE
 from pinch.server.metadata.store.embedded import EmbeddedStore
 from pinch.server.metadata.store.gateway import DEFAULT_TIMEOUT_SECONDS
 from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
@@ -126,6 +127,7 @@ async def test_concurrent_reads_see_their_own_writes(store):
 
 
 async def test_commit_outlasts_a_slow_read_of_its_receipt(store, replicas, monkeypatch):
+    monkeypatch.setenv(TIMEOUT_FACTOR_VARIABLE, "1")
     send_request, delays = aiohttp.ClientSession._request, [DEFAULT_TIMEOUT_SECONDS + 0.5]
 
     async def delay_first_receipt_read(session, *arguments, **options):

@@ -10,7 +10,7 @@ import msgspec
 
 from pinch.cli._output import print_json, print_table
 from pinch.common.config import load_client_config, read_configuration_file
-from pinch.common.errors import UsageError
+from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.files import report_file_errors, write_private_file
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.revocations import RevocationRequest, RevocationResult, TokenStatus
@@ -151,7 +151,7 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
     """Revoke tokens for good, and print their IDs.
 
     New runs and publishes are refused once this returns. Running ones lose access within 20 seconds.
-    A storage node that does not confirm is named: it learns of the revocation from any other node.
+    While a storage node has not confirmed, this names it and exits with 69: it may still serve the tokens.
     """
     if not (token_ids or users or paths):
         raise UsageError("expected an ID, --user or --file")
@@ -166,15 +166,15 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
             "to revoke that, remove the node and run this again",
             err=True,
         )
-    if names := result.unconfirmed_names:
-        click.echo(
-            f"pinch: {len(names)} storage node(s) have not confirmed: {', '.join(names[:10])}. "
-            "Each applies it once it reaches another node. Stop one that workers alone can reach.",
-            err=True,
-        )
     for user in sorted(set(result.unlisted_subjects) - set(result.storage_node_subjects)):
         click.echo(
             f"pinch: {user!r} has no listed token: check the spelling. Any unlisted one is revoked.", err=True
+        )
+    if names := result.unconfirmed_names:
+        raise UnavailableError(
+            f"the revocation is recorded, but {len(names)} storage node(s) have not confirmed: "
+            f"{', '.join(names)}. Each may serve the tokens until it reaches another node. "
+            "Reconnect or remove them, and run this again"
         )
 
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from pinch.common.errors import FormatError, NotFoundError, UnavailableError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import Claims
 from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult, TagRequest
@@ -191,7 +192,7 @@ class Catalog:
     async def _check_rollback(self) -> None:
         """Call this after a read of the store, whose error names a missing quorum."""
         try:
-            async with asyncio.timeout(ROLLBACK_CHECK_TIMEOUT_SECONDS):
+            async with asyncio.timeout(scale_timeout(ROLLBACK_CHECK_TIMEOUT_SECONDS)):
                 await self.rollback_checked.wait()
         except TimeoutError:
             raise UnavailableError("the metadata replica has not probed the storage nodes yet") from None

@@ -7,6 +7,7 @@ from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.clock import ClusterClock
 from pinch.common.transport.status import DiskFailedError
 from pinch.common.transport.tasks import capture_error, gather_all
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.model.messages import ReplicaStatus
 
 REPLICA_PROBE_TIMEOUT_SECONDS = 2
@@ -15,7 +16,7 @@ REPLICA_PROBE_TIMEOUT_SECONDS = 2
 async def probe_replica(http: HttpClient, name: str, address: str) -> ReplicaStatus:
     try:
         body = await http.send_request(
-            address, "GET", "/v1/replica/state", timeout_seconds=REPLICA_PROBE_TIMEOUT_SECONDS
+            address, "GET", "/v1/replica/state", timeout_seconds=scale_timeout(REPLICA_PROBE_TIMEOUT_SECONDS)
         )
     except DiskFailedError as error:
         return ReplicaStatus(name, address, "failed", detail=str(error))

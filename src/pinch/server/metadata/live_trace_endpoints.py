@@ -10,6 +10,7 @@ from aiohttp import web
 from pinch.common.transport.client import HttpClient
 from pinch.common.transport.server import DATASET_ID, RUN_ID, create_response, get_claims, read_message
 from pinch.common.transport.tasks import gather_all, repeat_forever
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.model.live_trace import MAX_UPLOAD_SEGMENT_COUNT, LiveChange, LiveRequest
 from pinch.model.protocol import MAX_TRACE_SEGMENT_BYTES
 from pinch.server.metadata.live_traces import LiveTraceStore
@@ -79,5 +80,9 @@ class LiveTraceEndpoints:
     async def _forward_changes(self, address: str) -> None:
         changes = await self._queues[address].take_changes()
         await self._http.send_request(
-            address, "POST", "/v1/replica/live-traces", changes, timeout_seconds=FORWARD_TIMEOUT_SECONDS
+            address,
+            "POST",
+            "/v1/replica/live-traces",
+            changes,
+            timeout_seconds=scale_timeout(FORWARD_TIMEOUT_SECONDS),
         )

@@ -8,6 +8,7 @@ from pinch.common.transport.client import decode_message
 from pinch.common.transport.pipelined_client import PipelinedClient
 from pinch.common.transport.status import DiskFailedError
 from pinch.common.transport.tasks import run_for_each
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tls import create_client_context
 from pinch.model.messages import Heartbeat
 from pinch.model.ownership import Member, Placement
@@ -27,9 +28,9 @@ class Prober:
         self.disk_failures: dict[str, str] = {}  # By node name, from the latest probe that has ended.
         self.refusing_names: set[str] = set()  # Likewise, the nodes that refuse the placement as outdated.
         self._token = settings.token
-        self._timeout_seconds = timeout_seconds
+        self._timeout_seconds = scale_timeout(timeout_seconds)
         tls_context = create_client_context(settings.create_client_config().ca_certificate)
-        self._client = PipelinedClient(tls_context, SILENCE_TIMEOUT_FACTOR * timeout_seconds)
+        self._client = PipelinedClient(tls_context, SILENCE_TIMEOUT_FACTOR * self._timeout_seconds)
         self._probes: set[asyncio.Task[None]] = set()
 
     async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:

@@ -8,6 +8,7 @@ from aiohttp import web
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.server import DATASET_ID, RUN_ID, create_response, get_claims, read_message
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import Claims, TokenSigner
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest, Renewal
@@ -79,7 +80,7 @@ class RunEndpoints:
         traces = []
         if admission.trace_query is not None:
             with contextlib.suppress(UnavailableError, OSError):  # Traces only affect speed.
-                async with asyncio.timeout(TRACE_SEARCH_TIMEOUT_SECONDS):
+                async with asyncio.timeout(scale_timeout(TRACE_SEARCH_TIMEOUT_SECONDS)):
                     traces = await self._traces.search_traces(dataset_id, admission.trace_query)
         capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
         cluster_map = self._fence.placement.cluster_map

@@ -25,6 +25,7 @@ from pinch.common.transport.revocations import (
 )
 from pinch.common.transport.server import create_response, get_claims, read_message, require_role
 from pinch.common.transport.tasks import CoalescedCall, capture_error, repeat_forever, run_for_each
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import (
     TOKEN_ID_BYTES,
     Claims,
@@ -215,11 +216,11 @@ class TokenEndpoints:
                 revocations[get_node_key(subject)] = revocations[key]
                 if self._rotated_public_key:  # The rotation's clock may have been ahead.
                     revocations[derive_token_id(self._rotated_public_key, subject)] = now
-        # By ID too, for a user with a storage node's name and for nodes that do not know get_node_key.
+        # A user with a storage node's name has got no node key above.
         revocations |= {
             claims.token_id: now
             for claims in listed.values()
-            if claims.role == "node" and claims.subject in message.subjects
+            if claims.role == "node" and claims.subject in message.subjects and claims.subject in members
         }
         revocations |= dict.fromkeys([*message.token_ids, *(claims.token_id for claims in presented)], now)
         if requester.is_revoked(revocations):
@@ -254,12 +255,16 @@ class TokenEndpoints:
 
         async def push_revocations(member: Member) -> None:
             request = self._http.send_request(
-                member.address, "POST", "/v1/revocations", revocations, timeout_seconds=PUSH_TIMEOUT_SECONDS
+                member.address,
+                "POST",
+                "/v1/revocations",
+                revocations,
+                timeout_seconds=scale_timeout(PUSH_TIMEOUT_SECONDS),
             )
             if not isinstance(await capture_error(request), PinchError):
                 unconfirmed_names.remove(member.name)
 
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(MAX_PUSH_SECONDS):
+            async with asyncio.timeout(scale_timeout(MAX_PUSH_SECONDS)):
                 await run_for_each(push_revocations, members, PUSH_CONCURRENCY)
         return sorted(unconfirmed_names)

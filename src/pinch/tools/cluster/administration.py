@@ -14,6 +14,7 @@ from pinch.common.system.notices import print_notice
 from pinch.common.transport.client import MetadataClient, connect_cluster, decode_message
 from pinch.common.transport.revocations import RevocationUpdate
 from pinch.common.transport.tasks import gather_all
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import create_token_id
 from pinch.model.messages import ClusterStatus, TokenRequest
 from pinch.model.names import parse_reference
@@ -56,7 +57,7 @@ async def fetch_status(
         "GET",
         "/v1/status",
         query={"max_audit_age_ms": int(1000 * max_audit_age_seconds)},
-        retry_seconds=retry_seconds,
+        retry_seconds=scale_timeout(retry_seconds),
     )
     return decode_message(body, ClusterStatus)
 

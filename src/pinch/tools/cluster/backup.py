@@ -12,6 +12,7 @@ from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import run_for_each
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import Revocations
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.backup import Backup
@@ -155,7 +156,7 @@ async def collect_checkpoints(
                 "GET",
                 "/v1/checkpoint",
                 query={"epoch": placement.epoch},
-                timeout_seconds=CHECKPOINT_TIMEOUT_SECONDS,
+                timeout_seconds=scale_timeout(CHECKPOINT_TIMEOUT_SECONDS),
             )
             checkpoint = decode_message(body, Checkpoint)
         except PinchError as error:

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.errors import ProtocolMismatchError, UnavailableError, UsageError
 from pinch.common.system.files import lock_directory
 from pinch.common.system.machine import read_machine_id
 from pinch.common.transport.addresses import format_address
@@ -226,6 +226,9 @@ async def _wait_until_ready(
             # A replica delays its response while an audit runs, and the first may take hours.
             status = await fetch_status(metadata, STATUS_TIMEOUT_SECONDS + len(cluster.nodes) / 100)
             problem = _describe_unready_node(status, {node.name for node in nodes})
+        except ProtocolMismatchError as error:
+            remedy = f"`pinch cluster down {directory}` stops the nodes of the other release"
+            raise ProtocolMismatchError(f"{error}. {remedy}") from None
         except UnavailableError as error:
             problem = str(error)
         if not problem:

@@ -14,7 +14,8 @@ from typing import Any
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError
-from pinch.server.metadata.store.gateway import DEFAULT_TIMEOUT_SECONDS, EtcdGateway
+from pinch.common.transport.timeouts import scale_timeout
+from pinch.server.metadata.store.gateway import LONG_TIMEOUT_SECONDS, EtcdGateway
 from pinch.server.metadata.store.peers import ConfirmOutcome, PeerClient
 from pinch.server.metadata.store.records import OPERATION_TIMEOUT_SECONDS, CorruptRecordError, RecordClient
 from pinch.server.metadata.store.settings import MemberSettings
@@ -59,7 +60,7 @@ class OutcomeConfirmer:
 
     async def confirm_outcome(self, incarnation: str, receipt_key: bytes, revision: int) -> None:
         """Return once a peer has this member's outcome. Both are asked, so that a damaged one notices."""
-        digest = await self._hash_receipts(receipt_key, revision, timeout_seconds=30)
+        digest = await self._hash_receipts(receipt_key, revision)
         await self._compare_with_peers(incarnation, ConfirmOutcome(receipt_key, revision, digest), digest)
 
     async def handle_request(self, incarnation: str, request: ConfirmOutcome) -> bytes:
@@ -76,7 +77,7 @@ class OutcomeConfirmer:
     async def _settle_dispute(self, incarnation: str, query: ConfirmOutcome, digest: bytes) -> None:
         """Without the third member's answer, the sender has not acknowledged the transaction either."""
         try:
-            async with asyncio.timeout(OPERATION_TIMEOUT_SECONDS):
+            async with asyncio.timeout(scale_timeout(OPERATION_TIMEOUT_SECONDS)):
                 await self._compare_with_peers(incarnation, query, digest)
         except (PinchError, TimeoutError) as error:
             logger.warning("a peer has another outcome at revision %d: %r", query.revision, error)
@@ -119,13 +120,8 @@ class OutcomeConfirmer:
                 return result
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _hash_receipts(
-        self, receipt_key: bytes, revision: int, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
-    ) -> bytes:
-        """Hash what the transaction at `revision` has written to receipt_key and below it.
-
-        A commit passes a timeout_seconds above its own limit, since it does not repeat this read.
-        """
+    async def _hash_receipts(self, receipt_key: bytes, revision: int) -> bytes:
+        """Hash what the transaction at `revision` has written to receipt_key and below it."""
         request = {
             "key": receipt_key,
             "range_end": receipt_key + b"0",  # "0" follows "/".
@@ -137,7 +133,7 @@ class OutcomeConfirmer:
             if is_current:
                 await RecordClient(self._gateway, self._settings.name, str).commit_barrier()
             try:
-                response = await self._gateway.call("kv/range", request, _Receipts, timeout_seconds)
+                response = await self._gateway.call("kv/range", request, _Receipts, LONG_TIMEOUT_SECONDS)
             except UnavailableError as error:
                 if "future revision" not in str(error):
                     raise

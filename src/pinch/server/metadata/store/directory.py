@@ -27,6 +27,7 @@ import msgspec
 
 from pinch.common.errors import FormatError, UnavailableError, UsageError
 from pinch.common.system.files import sync_path, write_private_file
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.server.metadata.store import wal
 from pinch.server.metadata.store.database import read_applied_index
 from pinch.server.metadata.store.records import CorruptRecordError
@@ -167,7 +168,7 @@ class MemberDirectory:
                 shutil.rmtree(path, ignore_errors=True)
 
     def _acquire_lock(self) -> None:
-        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        deadline = time.monotonic() + scale_timeout(LOCK_TIMEOUT_SECONDS)
         while True:
             try:
                 return fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

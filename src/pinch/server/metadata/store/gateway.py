@@ -8,8 +8,10 @@ import aiohttp
 import msgspec
 
 from pinch.common.errors import UnavailableError
+from pinch.common.transport.timeouts import scale_timeout
 
 DEFAULT_TIMEOUT_SECONDS = 2.0
+LONG_TIMEOUT_SECONDS = 30.0  # For a read that is not repeated. Its caller's own limit then applies.
 
 T = TypeVar("T")
 
@@ -61,6 +63,7 @@ class EtcdGateway:
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> T:
         """POST request to /v3/<method>. Raises UnavailableError on any failure."""
+        timeout_seconds = scale_timeout(timeout_seconds)
         try:
             # aiohttp's own timeout swallows a cancellation that coincides with it, as after a pause.
             async with (

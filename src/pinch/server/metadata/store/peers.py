@@ -7,7 +7,8 @@ from typing import TypeVar, cast
 
 import msgspec
 
-from pinch.common.errors import FormatError, PinchError, UnavailableError
+from pinch.common.errors import FormatError, PinchError, ProtocolMismatchError, UnavailableError
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.server.metadata.store.comparison import CopySummary, HistoryGaps
 from pinch.server.metadata.store.gate import MemberReport
 from pinch.server.metadata.store.settings import MemberSettings, PeerCaller
@@ -125,6 +126,7 @@ class PeerResponse(msgspec.Struct):
 
 class PeerClient:
     def __init__(self, settings: MemberSettings, call_peer: PeerCaller) -> None:
+        self.mismatches: dict[str, str] = {}  # By name, if the latest GetReport has met another protocol.
         self._names = settings.peer_names
         self._call_peer = call_peer
         # By name: the monotonic start of the latest GetReport that has ended, and False after silence.
@@ -138,7 +140,7 @@ class PeerClient:
 
     async def send_request(self, name: str, request: PeerRequest, result_type: type[T]) -> T:
         is_query = isinstance(request, GetReport | ConfirmOutcome | HashPage)
-        timeout_seconds = REPORT_TIMEOUT_SECONDS if is_query else CHANGE_TIMEOUT_SECONDS
+        timeout_seconds = scale_timeout(REPORT_TIMEOUT_SECONDS if is_query else CHANGE_TIMEOUT_SECONDS)
         try:
             async with asyncio.timeout(timeout_seconds):
                 body = await self._call_peer(name, PEER_PATH, msgspec.json.encode(request))
@@ -176,8 +178,13 @@ class PeerClient:
         started_at = time.monotonic()
         try:
             report = await self.send_request(name, GetReport(reserve_term), MemberReport)
+        except ProtocolMismatchError as error:
+            report, self.mismatches[name] = None, str(error)
         except PinchError:
             report = None
+            self.mismatches.pop(name, None)
+        else:
+            self.mismatches.pop(name, None)
         # A stopped peer fails at once, and gets the full wait when it has restarted.
         is_silent = report is None and time.monotonic() - started_at > SILENT_PEER_WAIT_SECONDS
         self._outcomes[name] = max(self._outcomes[name], (started_at, not is_silent))

@@ -14,14 +14,13 @@ from typing import Any
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError
-from pinch.server.metadata.store.gateway import EtcdGateway, Header
+from pinch.server.metadata.store.gateway import LONG_TIMEOUT_SECONDS, EtcdGateway, Header
 from pinch.server.metadata.store.peers import HashPage, PageDigest, PeerClient
 from pinch.server.metadata.store.records import CorruptRecordError, Page, RecordClient, verify_page
 from pinch.server.metadata.store.settings import MemberSettings
 
 HEDGE_DELAY_SECONDS = 0.1  # After which the other peer is asked too.
 RETRY_SECONDS = 0.05
-LOCAL_TIMEOUT_SECONDS = 30  # Above the reader's own limit, which therefore applies.
 
 
 def hash_page(page: Page) -> bytes:
@@ -121,7 +120,7 @@ class ReadConfirmer:
             if is_current:
                 await self._unconfirmed_records.commit_barrier()
             try:
-                page = await self._gateway.call("kv/range", request, Page, LOCAL_TIMEOUT_SECONDS)
+                page = await self._gateway.call("kv/range", request, Page, LONG_TIMEOUT_SECONDS)
             except UnavailableError as error:
                 if "future revision" not in str(error):
                     raise

@@ -23,7 +23,13 @@ from typing import Any, TypeVar
 import msgspec
 
 from pinch.common.errors import UnavailableError
-from pinch.server.metadata.store.gateway import EtcdGateway, Header, MessageTooLargeError
+from pinch.common.transport.timeouts import scale_timeout
+from pinch.server.metadata.store.gateway import (
+    LONG_TIMEOUT_SECONDS,
+    EtcdGateway,
+    Header,
+    MessageTooLargeError,
+)
 from pinch.server.metadata.store.interface import ABSENT, Record, Transaction
 
 FORMAT_VERSION = 1
@@ -184,7 +190,7 @@ class RecordClient:
         for keys in (receipts, *({"key": key.encode()} for key in renamed_keys)):
             request = {**keys, **options, "serializable": True, "keys_only": True}
             try:
-                if (await self._gateway.call("kv/range", request, Page, timeout_seconds=30)).kvs:
+                if (await self._gateway.call("kv/range", request, Page, LONG_TIMEOUT_SECONDS)).kvs:
                     return True
             except UnavailableError as error:
                 if "has been compacted" in str(error):
@@ -205,7 +211,7 @@ class RecordClient:
 
         async def read_page(request: dict[str, Any]) -> Page:
             request = request | {"revision": str(revision)}
-            return await self._gateway.call("kv/range", request, Page, timeout_seconds=30)
+            return await self._gateway.call("kv/range", request, Page, LONG_TIMEOUT_SECONDS)
 
         return _iterate_range(read_page, b"\0", b"\0", is_snapshot=False)
 
@@ -312,13 +318,12 @@ async def _iterate_range(
 
 @contextlib.asynccontextmanager
 async def _limit_duration() -> AsyncIterator[None]:
+    timeout_seconds = scale_timeout(OPERATION_TIMEOUT_SECONDS)
     try:
-        async with asyncio.timeout(OPERATION_TIMEOUT_SECONDS):
+        async with asyncio.timeout(timeout_seconds):
             yield
     except TimeoutError as error:
-        raise UnavailableError(
-            f"no quorum of metadata replicas answered in {OPERATION_TIMEOUT_SECONDS:g} s"
-        ) from error
+        raise UnavailableError(f"no quorum of metadata replicas answered in {timeout_seconds:g} s") from error
 
 
 def _create_transaction(transaction: Transaction) -> dict[str, list[dict[str, Any]]]:

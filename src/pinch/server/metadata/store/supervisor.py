@@ -266,7 +266,8 @@ class Supervisor:
             reports = await self._peers.collect_reports()
             action = decide_action(await self._create_report(), reports, self._settings, self._complete_log)
             if isinstance(action, Wait):
-                self.state = StoreState("waiting", detail=action.reason)
+                detail = "; ".join(self._peers.mismatches.values()) or action.reason
+                self.state = StoreState("waiting", detail=detail)
             elif isinstance(action, Join) and action.stale_learner_id not in (None, stale_learner_id):
                 # Its peer may have begun the join between two reports, so a later round has to confirm it.
                 stale_learner_id = action.stale_learner_id
