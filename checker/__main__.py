@@ -68,7 +68,7 @@ def build_parser() -> argparse.ArgumentParser:
         help="pause etcd, and recover with a damaged disk or one from before the restore",
     )
     upgrade = commands.add_parser(
-        "upgrade", parents=[local], help="upgrade a cluster node by node, under load"
+        "upgrade", parents=[local], help="upgrade a cluster of an earlier protocol version"
     )
     upgrade.add_argument("--old-pinch", type=parse_path, required=True, help="with `python` beside it")
     commands.add_parser("load", parents=[remote], help="record the load on an existing cluster")

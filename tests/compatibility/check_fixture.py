@@ -1,5 +1,6 @@
 """Starts the cluster of an extracted fixture, and compares all that it holds with expected.json."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -7,9 +8,13 @@ import shutil
 import sys
 from pathlib import Path
 
+from pinch.common.config import load_client_config
 from pinch.model.trace import Segment
+from pinch.tools.cluster.launcher import stop_cluster
+from pinch.tools.cluster.processes import load_local_cluster, save_local_cluster, start_process
 from pinch.worker.agent.identity import create_trace_query
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, run_pinch
+from tests.support.waiting import wait_until
 from tests.support.wire import Run, send_request
 
 READ_FILES = """
@@ -79,10 +84,63 @@ def check_output_directory(directory):
         cluster.run_pinch("run", "study@1", "--output-directory", directory / "output", "--", *command)
 
 
+def check_tokens(cluster, reference, digest):
+    """The configurations reader.toml and revoked.toml hold a valid and a revoked token."""
+    results = [
+        cluster.run_pinch(
+            "cat",
+            reference,
+            environment=cluster.environment | {"PINCH_CONFIG": str(cluster.directory / f"{user}.toml")},
+            text=False,
+            check=False,
+        )
+        for user in ("reader", "revoked")
+    ]
+    assert [result.returncode for result in results] == [0, os.EX_NOPERM], results[0].stderr
+    assert hashlib.sha256(results[0].stdout).hexdigest() == digest
+
+
+def check_backup(directory):
+    """Restore the catalog on empty replicas, as docs/runbooks.md says."""
+    trees = json.loads((directory / "expected.json").read_text())
+    state = load_local_cluster(directory)
+    for node in state.nodes:
+        start_process(directory, node, bootstrap=True)
+    save_local_cluster(directory, state)
+    try:
+        environment = os.environ | {"PINCH_CONFIG": str(directory / "client.toml")}
+        config = load_client_config(directory / "client.toml")
+        wait_until(lambda: all(is_serving(config, node) for node in state.nodes), "the nodes")
+        run_pinch("metadata", "restore", directory / "metadata.backup", environment=environment)
+        with Cluster(directory, 2, embedded_metadata=False) as cluster:
+            cluster.wait_until_healthy()
+            listing = json.loads(cluster.run_pinch("versions", "--json").stdout)
+            assert {item["version"]: item["tags"] for item in listing} == {
+                "study@1": ["paper"],
+                "study@2": [],
+            }
+            for label, tree in trees.items():
+                cluster.run_pinch("verify", label)
+                cluster.run_pinch("export", label, directory / label, "--processes=1")
+                assert describe_tree(directory / label) == tree, label
+            check_tokens(cluster, "study@1/sub-1/raw.bin", trees["study@1"]["sub-1/raw.bin"][2])
+    finally:
+        stop_cluster(directory)
+
+
+def is_serving(config, node):
+    path = "/v1/placement" if node.role == "metadata" else "/metrics"
+    with contextlib.suppress(ConnectionError):
+        return send_request(config, node.address, "GET", path)[0] == 200
+
+
 def check_fixture(directory):
     relocate_cluster(directory)
     if (directory / "output").exists():
         check_output_directory(directory)
+        return
+    if (directory / "metadata.backup").exists():
+        check_backup(directory)
         return
     expected = json.loads((directory / "expected.json").read_text())
     with Cluster(directory, embedded_metadata=False) as cluster:
@@ -104,21 +162,8 @@ def check_fixture(directory):
 
         check_inline_files(cluster, trace["version"], expected["versions"][trace["version"]]["tree"])
         path = trace["accesses"][0][0]
-        results = {
-            user: cluster.run_pinch(
-                "cat",
-                f"{trace['version']}/{path}",
-                environment=cluster.environment | {"PINCH_CONFIG": str(directory / f"{user}.toml")},
-                text=False,
-                check=False,
-            )
-            for user in ("reader", "revoked")
-        }
-        assert [result.returncode for result in results.values()] == [0, os.EX_NOPERM], results[
-            "reader"
-        ].stderr
-        digest = hashlib.sha256(results["reader"].stdout).hexdigest()
-        assert digest == expected["versions"][trace["version"]]["tree"][path][2]
+        digest = expected["versions"][trace["version"]]["tree"][path][2]
+        check_tokens(cluster, f"{trace['version']}/{path}", digest)
 
         assert cluster.publish_files({"new": b""}, "study").label == expected["next_version"]
         for node in cluster.nodes:

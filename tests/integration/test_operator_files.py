@@ -99,6 +99,6 @@ def test_monitoring_updates_a_linked_targets_file(cluster, tmp_path, create_link
 
 def test_runbook_upgrades_a_worker_outside_the_environment_of_its_jobs():
     """A job imports lazily, so it would mix two releases."""
-    runbooks = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text()
-    section = runbooks.partition("## Upgrade one node at a time")[2].partition("\n## ")[0]
+    operations = (REPOSITORY_DIRECTORY / "docs/operations.md").read_text()
+    section = operations.partition("## Upgrading")[2].partition("\n## ")[0]
     assert re.search(r"venv (/opt/pinch-VERSION) && \1/bin/pip install .*\nln -sf \1/bin/pinch ", section)

@@ -177,6 +177,15 @@ def test_upgrade_one_node_at_a_time(deployment):
             deployment.wait_until_healthy()
 
 
+def test_upgrade_with_every_node_stopped(deployment):
+    storage_names = list_storage_names(deployment)
+    for names in REPLICAS, storage_names:
+        deployment.stop_nodes(*names)
+    deployment.start_nodes(*storage_names, *REPLICAS)
+    deployment.wait_until_healthy()
+    assert read_files(deployment, "study") == FILES
+
+
 def test_rotation_keeps_data_settings_and_backups_and_invalidates_old_credentials(deployment, tmp_path):
     names = list(deployment.processes)
     old_credentials = load_credentials(deployment.cluster_directory)
