@@ -81,7 +81,12 @@ def check_output_directory(directory):
     """
     with Cluster(directory, 2, embedded_metadata=False) as cluster:
         command = ["bash", "-c", script, "bash", "{data}", directory / "expected"]
-        cluster.run_pinch("run", "study@1", "--output-directory", directory / "output", "--", *command)
+        arguments = ["run", "study@1", "--output-directory", directory / "output", "--", *command]
+        result = cluster.run_pinch(*arguments, check=False)
+        if "an earlier release has not recorded whether a run deleted" in result.stderr:
+            cluster.run_pinch("output", "adopt", directory / "output")
+            result = cluster.run_pinch(*arguments, check=False)
+        assert result.returncode == 0, result.stderr
 
 
 def check_tokens(cluster, reference, digest):

@@ -99,6 +99,8 @@ def test_storage_node_of_protocol_1_holds_no_copy_and_is_named_by_a_read(create_
         assert cluster.run_pinch("cat", f"{version.label}/{name}", text=False).stdout == FILES[name]
         status = cluster.wait_for_status(lambda status: status.under_replicated_group_count)
         assert [node.state for node in status.storage_nodes] == ["unreachable", "live"]
+        result = cluster.run_pinch("verify", version.label, "--timeout=3600", check=False)
+        assert result.returncode and OLD_NODE_REMEDY in result.stderr, result.stderr
         cluster.run_pinch("gc", check=False)
         assert cluster.find_chunk_files(version.dataset_id) == stored_files
         with replace_with_protocol_1(cluster, "storage-1"):

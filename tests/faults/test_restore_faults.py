@@ -269,7 +269,7 @@ def test_deletion_of_a_restored_version_needs_force(create_cluster, tmp_path):
     assert (result.returncode, "--force" in result.stderr) == (1, True), result.stderr
     assert cluster.read_files(label) == FIRST_FILES
     cluster.run_pinch("delete", label, "--force")
-    assert cluster.list_versions("study") == []
+    assert cluster.run_pinch("versions", "--json").stdout.strip() == "[]"
 
 
 def test_run_that_is_cut_off_at_its_end_blocks_deletion_without_force(create_cluster, tmp_path):
@@ -284,7 +284,7 @@ def test_run_that_is_cut_off_at_its_end_blocks_deletion_without_force(create_clu
     result = cluster.run_pinch("delete", version.label, check=False)
     assert result.returncode == 1 and "1 registered run" in result.stderr and "--force" in result.stderr
     cluster.run_pinch("delete", version.label, "--force")
-    assert cluster.list_versions(version.dataset_name) == []
+    assert cluster.run_pinch("versions", "--json").stdout.strip() == "[]"
 
 
 def test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transaction(create_cluster):

@@ -21,7 +21,7 @@ from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.embedded import EmbeddedStore
 from pinch.server.metadata.store.gate import Join, MemberReport
-from pinch.server.metadata.store.gateway import EtcdGateway, Member, MessageTooLargeError
+from pinch.server.metadata.store.gateway import EtcdGateway, Header, Member, MessageTooLargeError
 from pinch.server.metadata.store.interface import ABSENT, get_key_range
 from pinch.server.metadata.store.peers import PEER_PATH
 from pinch.server.metadata.store.process import EtcdProcess, find_etcd
@@ -226,7 +226,7 @@ async def test_read_does_not_share_a_barrier_that_was_sent_before_it():
             nonlocal barrier_count
             barrier_count += method == "kv/deleterange"
             await release.wait()
-            return response_type()
+            return response_type(header=Header())
 
     records = RecordClient(BlockingGateway(), "a", str)
     reads = [asyncio.create_task(records.read_range(b"a", b"b")) for _ in range(10)]

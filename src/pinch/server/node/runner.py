@@ -21,6 +21,7 @@ from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.allocator import release_free_memory, retain_large_buffers
 from pinch.common.system.files import lock_directory, sync_path, write_private_file
 from pinch.common.transport.tasks import clear_task_failures, repeat_forever
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.server.node.disk import PROBES_PER_TIMEOUT, DiskMonitor, ignore_full_disk, is_disk_full
 from pinch.server.node.logs import configure_logging
 from pinch.server.node.settings import NodeSettings
@@ -120,7 +121,7 @@ def run_node(settings: NodeSettings, data_directory: Path, serve: ServeFunction)
     configure_logging(settings.name)
     retain_large_buffers()
     gc.freeze()
-    timeout_seconds = settings.tuning.disk_timeout_seconds
+    timeout_seconds = scale_timeout(settings.tuning.disk_timeout_seconds)
     check_identity = _Identity(settings, data_directory).check_directory
     failure_count = 0
 

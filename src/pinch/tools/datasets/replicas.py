@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterable
 from typing import Literal, NamedTuple
 
-from pinch.common.errors import AuthorizationError, PinchError, UnavailableError
+from pinch.common.errors import AuthorizationError, PinchError, ProtocolMismatchError, UnavailableError
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.failover import ConnectionFailedError
 from pinch.common.transport.tasks import capture_error, run_for_each
@@ -89,7 +89,8 @@ async def _verify_batch(
         try:
             return await node.verify_chunks(fetcher.version.dataset_id, batch, timeout_seconds)
         except UnavailableError as error:
-            if isinstance(error, ConnectionFailedError) or time.monotonic() > deadline:
+            is_final = isinstance(error, ConnectionFailedError | ProtocolMismatchError)
+            if is_final or time.monotonic() > deadline:
                 raise
         await asyncio.sleep(RETRY_DELAY_SECONDS)
 
