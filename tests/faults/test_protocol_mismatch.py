@@ -23,6 +23,9 @@ class Protocol1Handler(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def refuse_request(self):
+        if self.server.is_stopped:  # The connections outlive the listener.
+            self.close_connection = True
+            return
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         body = b"the request has no bearer token"
         self.wfile.write(b"HTTP/1.1 401 Unauthorized\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
@@ -36,10 +39,12 @@ def replace_with_protocol_1(cluster, name):
     with http.server.ThreadingHTTPServer(
         parse_address(cluster.get_node(name).address), Protocol1Handler
     ) as server:
+        server.is_stopped = False
         threading.Thread(target=server.serve_forever).start()
         try:
             yield
         finally:
+            server.is_stopped = True
             server.shutdown()
 
 

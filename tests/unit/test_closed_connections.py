@@ -36,7 +36,7 @@ async def raise_bug(request):
 
 
 async def serve_incomplete_request(handler, iteration_count):
-    """Deliver a request's head, and after iteration_count iterations a part of its body and the disconnect."""
+    """Deliver a request's head, and iteration_count iterations later a partial body and a disconnect."""
     signer = TokenSigner(create_signing_key())
     application = create_application("node", TokenVerifier(signer.public_key), NodeMetrics([]))
     application.add_routes([web.post("/", handler)])
