@@ -31,7 +31,7 @@ def create_fixture(pinch, archive):
                 trees[f"study@{number}"] = describe_tree(source)
             run_pinch("tag", "study@1", "paper")
             for user in ("reader", "revoked"):
-                options = ["--role=read", "--days=0", f"--user={user}"]
+                options = ["--role=read", "--dataset=study", "--days=0", f"--user={user}"]
                 run_pinch("token", "create", *options, "--output", directory / f"{user}.toml")
             run_pinch("token", "revoke", "--user=revoked")
             run_pinch("metadata", "backup", directory / "metadata.backup")
