@@ -28,7 +28,7 @@ def open_file(interface: str, index: int):
     if interface == "fsspec":
         import fsspec
 
-        return fsspec.open(f"pinch://data/files/{index}").open()
+        return fsspec.open(f"pinch://{os.environ['PINCH_VERSION']}/files/{index}").open()
     import pinch
 
     return pinch.open().open(f"files/{index}")

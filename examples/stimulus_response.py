@@ -9,7 +9,8 @@ import pinch
 
 SESSION_PATH = "sub-01/session.h5"
 
-with pinch.open(sys.argv[1]) as dataset, h5py.File(dataset.open(SESSION_PATH)) as session:
+version = pinch.resolve(sys.argv[1])
+with pinch.open(version) as dataset, h5py.File(dataset.open(SESSION_PATH)) as session:
     frames = session["frames"]
     trials = np.flatnonzero(session["stimuli"][:] == int(sys.argv[2]))
     # Optional: announce the reads, so that not even the first of them waits.

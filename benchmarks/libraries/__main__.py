@@ -56,7 +56,7 @@ def time_case(
     name = uuid.uuid4().hex  # A new dataset has no traces.
     publisher = [*cluster.link.cluster_prefix, options.pinch, "publish"]
     run_command(*publisher, source, name, variables=cluster.environment)
-    return run_analysis(cluster.link, [options.pinch, "run", name, *RUN_OPTIONS, "--"], name)
+    return run_analysis(cluster.link, [options.pinch, "run", name, *RUN_OPTIONS, "--"], f"{name}@1")
 
 
 def measure_case(options: argparse.Namespace, case_name: str, source: Path) -> str:

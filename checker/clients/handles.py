@@ -18,8 +18,4 @@ def swallow_errors(workflow: Workflow) -> None:
     for case in CASES:
         start_method = workflow.random.choice(["fork", "spawn", "forkserver"])
         script = f"exec python $PROGRAMS/swallowed_error.py $VERSION {RECORDING_PATH} {case} {start_method}"
-        statuses = [69, -signal.SIGSYS] if case in ("exit", "exec") else [69]
-        if case == "finalizer":  # The run has ended before this read, so no chunk is requested.
-            workflow.run_step(case, script, "", statuses, ["the agent has exited"])
-        else:
-            workflow.run_failing_step(case, script, "", statuses)
+        workflow.run_failing_step(case, script, "", [-signal.SIGKILL if case == "nested_pools" else 69])

@@ -43,8 +43,6 @@ def read_in_pools(depth):
 
 
 if __name__ == "__main__":
-    import pinch  # noqa: F401 - Without it, the workers wait instead of failing.
-
     case = sys.argv[3]
     if case == "nested_pools":
         read_in_pools(2)

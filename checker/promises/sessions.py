@@ -20,30 +20,29 @@ STATUSES = {
     ("background", "failed_analysis"): 3,
     ("background", "max_fetch"): 69,
     ("background", "launcher"): KILLED,
-    ("scripts", "agent"): 69,
-    ("scripts", "max_fetch"): 69,
-    ("scripts", "agent_unreported"): KILLED,
-    ("scripts", "max_fetch_unreported"): KILLED,
+    ("scripts", "agent"): KILLED,  # By the worker whose read has failed.
+    ("scripts", "max_fetch"): KILLED,
 }
 # Readers may get errors.
 FATAL_FAULTS = {
     ("background", "max_fetch"),
     ("background", "launcher"),
-    ("scripts", "agent"),
-    ("scripts", "max_fetch"),
 }
-# Readers may wait until the checker kills them.
+# Readers get no error, and may be killed before they finish.
 BLOCKING_FAULTS = {
     ("mounts", "server"),
     ("mounts", "server_and_command"),
-    ("scripts", "agent_unreported"),
-    ("scripts", "max_fetch_unreported"),
+    ("scripts", "agent"),
+    ("scripts", "max_fetch"),
 }
 
 
 def has_failed_admission(session: Event, outages: list[Event]) -> bool:
     """Whether the status reports that an outage kept a reader from opening the version."""
-    is_unavailable = session["status"] == 69 and overlaps_outage(session, outages)
+    is_ended_script = (session["client"], session["status"]) == ("scripts", KILLED) and (
+        "the run failed" in session["stderr"]
+    )
+    is_unavailable = (session["status"] == 69 or is_ended_script) and overlaps_outage(session, outages)
     if not (is_unavailable or was_refused_in_outage(session, outages)):
         return False
     if not select_operations(session, "read"):

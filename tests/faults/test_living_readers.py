@@ -11,15 +11,16 @@ import psutil
 import pytest
 
 from tests.integration.test_mount_command import get_helpers, start_mount
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import write_script
 from tests.support.trees import create_random_bytes
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 CONTENT = create_random_bytes(300_000, 0)
 BACKGROUND_READER = """
 import os, sys, time, zlib
 if pid := os.fork():
-    sys.exit(print(pid))
+    sys.exit(print(pid, flush=True))
 os.dup2(os.open("reader.log", os.O_WRONLY | os.O_CREAT), 2)
 os.dup2(2, 1)
 while not os.path.exists("start"):
@@ -47,30 +48,32 @@ def remove_by_force(cluster, version):
 @contextlib.contextmanager
 def leave_background_reader(cluster, version, directory):
     script = write_script(directory, BACKGROUND_READER)
-    result = cluster.run_pinch(
-        "run", version.label, "--no-prefetch", "--", sys.executable, script, cwd=directory
-    )
-    reader = psutil.Process(int(result.stdout))
-    try:
-        yield directory / "reader.log"
-    finally:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            reader.kill()
+    options = ["--no-prefetch", "--background-timeout", str(2 * TIMEOUT_SECONDS)]
+    command = [*PINCH_COMMAND, "run", version.label, *options, "--", sys.executable, script]
+    with subprocess.Popen(command, env=cluster.environment, cwd=directory, stdout=subprocess.PIPE) as run:
+        reader = psutil.Process(int(run.stdout.readline()))
+        try:
+            yield run, directory / "reader.log"
+        finally:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                reader.kill()
 
 
 def test_background_process_of_a_run_prevents_deletion_until_it_exits(cluster, version, tmp_path):
-    with leave_background_reader(cluster, version, tmp_path) as log_file:
+    with leave_background_reader(cluster, version, tmp_path) as (_, log_file):
         assert not try_deletion(cluster, version)
         (tmp_path / "start").touch()
         wait_until(lambda: log_file.read_text() == f"{zlib.crc32(CONTENT)}\n", "the reader's result")
         wait_until(lambda: try_deletion(cluster, version), "the end of the registration")
 
 
-def test_background_process_is_told_of_a_forced_deletion(cluster, version, tmp_path):
-    with leave_background_reader(cluster, version, tmp_path) as log_file:
+def test_background_process_fails_its_run_after_a_forced_deletion(cluster, version, tmp_path, capfd):
+    with leave_background_reader(cluster, version, tmp_path) as (run, log_file):
         remove_by_force(cluster, version)
         (tmp_path / "start").touch()
-        wait_until(lambda: f"{version.label} was deleted" in log_file.read_text(), "the notice")
+        assert run.wait(TIMEOUT_SECONDS) == 69
+    assert f"chunk 0 of signal.bin in {version.label}" in capfd.readouterr().err
+    assert str(zlib.crc32(CONTENT)) not in log_file.read_text()
 
 
 def test_mount_prevents_deletion_across_the_death_of_its_agent(cluster, version, tmp_path):

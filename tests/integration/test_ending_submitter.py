@@ -8,18 +8,14 @@ import zlib
 import pytest
 
 from pinch.worker.ipc.channel import Channel, finish_agent
-from pinch.worker.ipc.messages import Done, Failure, ReportFailure
+from pinch.worker.ipc.launch import Launch
+from pinch.worker.ipc.messages import Done, Failure, OpenedVersion, OpenVersion, ReportFailure
+from pinch.worker.ipc.settings import AgentSettings
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS
 
-SUBMITTER = """
-import json, os, sys, pinch
-pinch.open(sys.argv[1]).listdir()
-print(json.dumps(dict(os.environ)), flush=True)
-sys.stdin.read()
-os._exit(0)
-"""
+SUBMITTER = "import json, os, sys; print(json.dumps(dict(os.environ)), flush=True); sys.stdin.read()"
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
 
 
@@ -30,10 +26,22 @@ def name(cluster):
 
 @pytest.fixture
 def environment(cluster, name):
-    """That of a submitter. After `finish_agent`, its agent answers until the submitter exits."""
-    with subprocess.Popen(
-        [sys.executable, "-c", SUBMITTER, name], env=cluster.environment, **PIPES
-    ) as script:
+    """That of a run whose launcher has stopped answering. The agent still answers after `finish_agent`."""
+    from pinch.worker.client.script_run import spawn_private_agent  # It registers an exit handler.
+
+    agent = spawn_private_agent()
+    address = agent.launch(Launch(AgentSettings(cluster.config, None), name))
+    channel = Channel(address)
+    channel.close_descriptors()
+    label = channel.call(OpenVersion(name), OpenedVersion).version.label
+    yield cluster.environment | {"PINCH_AGENT": address, "PINCH_VERSION": label}
+    agent.stop()
+
+
+@pytest.fixture
+def launcher_environment(cluster, name):
+    command = [*PINCH_COMMAND, "run", name, "--no-mount", "--", sys.executable, "-c", SUBMITTER]
+    with subprocess.Popen(command, env=cluster.environment, **PIPES) as script:
         yield json.loads(script.stdout.readline())
 
 
@@ -63,7 +71,8 @@ def test_job_starts_while_the_agent_closes(cluster, name, environment, tmp_path,
     assert (result.returncode, result.stdout) == (0, "first\n"), result.stderr
 
 
-def test_cat_of_a_submitted_job_outlives_the_agent(cluster, environment):
+def test_cat_of_a_submitted_job_outlives_the_agent(cluster, launcher_environment):
+    environment = launcher_environment
     content = create_random_bytes(64 << 20, 1)
     label = cluster.publish_files({"data.bin": content}).label
     # Like a batch system's daemon, the shell has none of the submitter's variables.

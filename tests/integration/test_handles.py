@@ -14,6 +14,7 @@ PREAMBLE = """
     import io, multiprocessing, os, pickle, random, sys
     import pinch, pytest
     name, source = sys.argv[1:3]
+    label = name + "@1"
     expected = open(source + "/large.bin", "rb").read()
 """
 
@@ -49,7 +50,7 @@ def run_code(request, cluster, source, name, tmp_path):
                 .finish()
                 .stdout
             )
-        opening = '    pinch.open(name + "@1", cache_budget="6MiB", max_fetch="100%")\n'
+        opening = '    pinch.open(label, cache_budget="6MiB", max_fetch="100%")\n'
         result = run_script(cluster, PREAMBLE + opening + code, tmp_path, name, source)
         assert result.returncode == 0, result.stderr
         assert result.stderr.count(": fetched ") == 1
@@ -60,7 +61,7 @@ def run_code(request, cluster, source, name, tmp_path):
 
 def test_file_object_behaves_like_a_local_file(run_code):
     code = """
-    with pinch.open(name) as dataset:
+    with pinch.open(label) as dataset:
         file, local, generator = dataset.open("large.bin"), io.BytesIO(expected), random.Random(1)
         for _ in range(200):
             offset = generator.randrange(len(expected) + 9)
@@ -89,16 +90,16 @@ def test_file_object_behaves_like_a_local_file(run_code):
 def test_libraries_read_through_handles(run_code):
     code = """
     import fsspec, h5py, zarr
-    dataset = pinch.open(name)
+    dataset = pinch.open(label)
     print(h5py.File(dataset.open("session.h5"))["signal"][:].sum())
     for kind in ("2", "3", "sharded"):
         print(zarr.open(dataset.get_store("arrays/" + kind), mode="r")[:].sum())
-        print(zarr.open(f"pinch://{name}@1/arrays/{kind}", mode="r")[:].sum())
-    with fsspec.open(f"pinch://{name}/large.bin") as file:
+        print(zarr.open(f"pinch://{label}/arrays/{kind}", mode="r")[:].sum())
+    with fsspec.open(f"pinch://{label}/large.bin") as file:
         assert file.read(70_000) == expected[:70_000]
     filesystem = fsspec.filesystem("pinch")
-    assert filesystem.cat_file(f"{name}/large.bin", -100, -1) == expected[-100:-1]
-    assert filesystem.glob(f"{name}/**/*.txt") == [f"{name}/text/lines.txt"]
+    assert filesystem.cat_file(f"{label}/large.bin", -100, -1) == expected[-100:-1]
+    assert filesystem.glob(f"{label}/**/*.txt") == [f"{label}/text/lines.txt"]
     """
     assert run_code(code).split() == [str(SIGNAL.sum())] * 7
 
@@ -113,7 +114,7 @@ def test_handles_work_in_child_processes(run_code, method):
             assert file.read(100_000) == expected[offset : offset + 100_000]
 
     if __name__ == "__main__":
-        file = pinch.open(name).open("large.bin")
+        file = pinch.open(label).open("large.bin")
         check_reads(file, 0)
         context = multiprocessing.get_context("{method}")
         processes = [context.Process(target=check_reads, args=(file, seed)) for seed in range(4)]
@@ -126,7 +127,7 @@ def test_handles_work_in_child_processes(run_code, method):
 
 
 def test_pickle_opens_the_same_version_in_another_run(cluster, name, tmp_path):
-    code = f"import pickle, pinch; print(pickle.dumps(pinch.open('{name}').open('large.bin')))"
+    code = f"import pickle, pinch; print(pickle.dumps(pinch.open('{name}@2').open('large.bin')))"
     pickled = run_script(cluster, code, tmp_path).stdout.strip()
     assert (
         run_script(cluster, f"import pickle; print(pickle.loads({pickled}).read())", tmp_path).stdout
@@ -155,7 +156,7 @@ def test_hints_are_prefetched(cluster, source, tmp_path):
 def test_two_datasets_share_one_agent(cluster, run_code):
     other = cluster.publish_files({"large.bin": b"other" * 1000})
     code = f"""
-    assert pinch.open(name).open("large.bin").read(5000) == expected[:5000]
+    assert pinch.open(label).open("large.bin").read(5000) == expected[:5000]
     print(pinch.open("{other.label}").open("large.bin").read(10))
     """
     assert run_code(code) == "b'otherother'\n"
@@ -171,6 +172,6 @@ def test_checksum_differs_between_versions_with_equal_size_and_mtime(cluster, tm
     for content in (b"a", b"b"):
         directory = write_tree(tmp_path / "source", {"data": content})
         os.utime(directory / "data", ns=(0, 0))
-        cluster.publish_directory(directory, name)
-        checksums.add(int(run_script(cluster, code, tmp_path, name).stdout))
+        label = cluster.publish_directory(directory, name).label
+        checksums.add(int(run_script(cluster, code, tmp_path, label).stdout))
     assert len(checksums) == 2

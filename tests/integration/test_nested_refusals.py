@@ -4,7 +4,6 @@ import shlex
 import subprocess
 import sys
 
-import msgspec
 import pytest
 
 from pinch.common.errors import AuthorizationError, ForbiddenError
@@ -83,9 +82,6 @@ def test_script_that_catches_the_refusal_of_its_revoked_token_fails(cluster, tmp
     assert script.returncode == 69 and "revoked" in stderr
 
 
-def test_refusals_have_the_error_name_of_release_0_1():
+def test_refusals_keep_their_type_between_processes():
     for error_type in (AuthorizationError, ForbiddenError):
-        failure = Failure.from_error(error_type("refused"))
-        assert (failure.error_name, type(failure.create_error())) == ("AuthorizationError", error_type)
-    earlier_failure = msgspec.convert(["Failure", "AuthorizationError", "refused"], Failure)
-    assert type(earlier_failure.create_error()) is ForbiddenError  # It fails no run.
+        assert type(Failure.from_error(error_type("refused")).create_error()) is error_type

@@ -1,4 +1,4 @@
-"""Every `pinch` command inside a run uses the run's versions."""
+"""A `pinch` command inside a run uses the run's versions. Outside, it says which version it has chosen."""
 
 import shlex
 import sys
@@ -42,7 +42,7 @@ def test_commands_use_the_pinned_version(cluster, name, tmp_path):
         {PINCH} tag {name} used
         mkfifo ready; {PINCH} mount {name} data > ready & head -n 1 ready; kill $!; wait $!
         PINCH_AGENT=absent {PINCH} cat {name}/gain
-        {OUTSIDE} cat {name}/gain
+        {OUTSIDE} cat {name}@latest/gain
     """
     result = run_shell(cluster, f"{name}@old", script, tmp_path)
     assert result.returncode == 0, result.stderr
@@ -82,17 +82,46 @@ def test_nested_run_and_other_datasets_keep_their_versions(cluster, name, tmp_pa
 def test_dataset_of_the_same_name_in_another_cluster_is_not_pinned(cluster, create_cluster, name, tmp_path):
     other_cluster = create_cluster(2)
     other_cluster.publish_files({"gain": b"other\n"}, name)
-    script = f"PINCH_CONFIG={other_cluster.config_file} {PINCH} cat {name}/gain"
+    script = f"PINCH_CONFIG={other_cluster.config_file} {PINCH} cat {name}@latest/gain"
     assert run_shell(cluster, name, script, tmp_path).stdout == "other\n"
 
 
-def test_script_without_a_launcher_pins_its_commands(cluster, name, tmp_path):
+@pytest.mark.parametrize(
+    "arguments",
+    ["cat {}/gain", "ls {}", "export {} copy --processes 1", "verify {} --processes 1", "diff {0} {0}"],
+)
+def test_command_outside_a_run_says_which_version_it_has_chosen(cluster, name, tmp_path, arguments):
+    for index, (suffix, number) in enumerate([("@1", 1), ("@old", 1), ("@latest", 2), ("", 2)]):
+        (directory := tmp_path / str(index)).mkdir()
+        result = cluster.run_pinch(*arguments.format(name + suffix).split(), cwd=directory, check=False)
+        if arguments.startswith("cat") and not suffix:
+            assert (result.returncode, result.stdout) == (2, "") and f"{name}@latest/gain" in result.stderr
+        else:
+            assert result.returncode == 0, result.stderr
+            assert (f"{name}{suffix} is {name}@{number}\n" in result.stderr) == (suffix != "@1")
+
+
+@pytest.mark.parametrize("command", ["cat", "ls"])
+def test_url_argument_needs_a_number_even_inside_a_run(cluster, name, tmp_path, command):
+    script = f"for v in '' @old @latest @1; do {PINCH} {command} pinch://{name}$v/gain >&2; echo $?; done"
+    result = run_shell(cluster, f"{name}@1", script, tmp_path, "--no-mount")
+    assert result.stdout.split() == ["2", "2", "2", "0"]
+    assert result.stderr.count(f"write pinch://{name}@NUMBER/gain") == 3
+
+
+@pytest.mark.parametrize("first_reader", ["main", "worker"])
+def test_command_of_a_script_without_a_launcher_is_outside_a_run(cluster, name, tmp_path, first_reader):
+    """It needs nothing from its parent, so no result depends on which process has opened the dataset."""
     code = f"""
-        import pinch, subprocess
-        pinch.open("{name}@1")
-        subprocess.run({[*PINCH_COMMAND, "cat", f"{name}/gain"]})
+        import multiprocessing, subprocess, pinch
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            code = "import pinch; pinch.open('{name}@1')"
+            exec(code) if {first_reader == "main"} else pool.apply(exec, [code])
+            command = {[*PINCH_COMMAND, "cat"]}
+            for suffix in ("", "@1", "@latest"):
+                print(subprocess.run([*command, f"{name}{{suffix}}/gain"]).returncode, flush=True)
     """
-    assert run_script(cluster, code, tmp_path).stdout == "1\n"
+    assert run_script(cluster, code, tmp_path).stdout.split() == ["2", "1", "0", "2", "0"]
 
 
 @pytest.fixture(scope="module")
@@ -114,16 +143,6 @@ def test_swallowed_failure_of_a_command_fails_the_run(cluster, lost_version, tmp
     result = run_shell(cluster, lost_version, "sh analysis.sh", tmp_path, "--stall-timeout", "1")
     assert (result.returncode, result.stdout) == (69, "0\n")
     assert "digest" in result.stderr.rpartition("the run failed")[2]
-
-
-def test_swallowed_failure_of_a_command_fails_the_script(cluster, lost_version, tmp_path):
-    command = [*PINCH_COMMAND, "export", lost_version, str(tmp_path / "copy"), "--timeout=1", "--processes=1"]
-    code = f"""
-        import pinch, subprocess
-        pinch.open("{lost_version}")
-        subprocess.run({command})
-    """
-    assert run_script(cluster, code, tmp_path).returncode == 69
 
 
 def test_failed_run_publishes_nothing(cluster, lost_version, tmp_path):

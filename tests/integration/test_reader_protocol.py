@@ -1,4 +1,4 @@
-"""A reader and its agent may be of different releases, and a shared agent may be exiting."""
+"""A reader and an agent of different releases refuse each other, and a shared agent may be exiting."""
 
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -24,17 +24,32 @@ PREAMBLE = """
 """
 
 
-def test_agent_accepts_the_messages_of_the_first_release(cluster, tmp_path):
-    code = """
-    channel.send(["InlineRead", dataset.get_file("rate").ordinal])
-    channel.call(["GetFailure"], Done)
+@pytest.mark.parametrize("difference, expected_status", [(0, 0), (-1, 69), (1, 69)])
+def test_library_refuses_an_agent_with_another_protocol(cluster, tmp_path, difference, expected_status):
+    code = f"""
+        import contextlib, pinch
+        from pinch.worker.ipc import channel
+
+        channel.PROTOCOL_VERSION += {difference}
+        with contextlib.suppress(pinch.UnavailableError):
+            print(pinch.open().open("rate").read())
     """
-    Analysis(cluster, cluster.publish_files({"rate": b"1"}).label, PREAMBLE + code, tmp_path).finish()
+    outcome = Analysis(cluster, cluster.publish_files({"rate": b"1"}).label, code, tmp_path).finish(
+        expected_status
+    )
+    assert outcome.stdout == ("" if difference else "b'1'\n")
+    assert ("upgrade the older" in outcome.stderr) == bool(difference)
 
 
-def test_reader_accepts_the_replies_of_the_first_release(cluster):
-    version = cluster.publish_files({"rate": b"1"})
-    assert decode_packet(msgspec.msgpack.encode((1, ["OpenedVersion", 0, version])))[1].version == version
+def test_agent_refuses_a_library_that_checks_no_protocol(cluster, tmp_path):
+    code = """
+    with pytest.raises(pinch.UnavailableError, match="upgrade the older"):
+        channel.call(["OpenVersion", dataset.version, None], Done)
+    """
+    Analysis(cluster, cluster.publish_files({"rate": b"1"}).label, PREAMBLE + code, tmp_path).finish(69)
+
+
+def test_unknown_reply_is_refused():
     with pytest.raises(UnavailableError, match="different releases"):
         decode_packet(msgspec.msgpack.encode((1, ["LaterReply"])))
 

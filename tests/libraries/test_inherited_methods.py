@@ -15,7 +15,7 @@ PATHS = ["", *FILES, "tree", "tree/", "tree/nested", "link", "link/a", "file-lin
 FILESYSTEM_CALLS = """
     import os, pathlib, pickle, sys, tempfile, fsspec
 
-    fs, root = fsspec.url_to_fs(sys.argv[1])
+    fs, root = fsspec.url_to_fs(sys.argv[1], follow_symlinks=False)
 
     def download(method, path, **options):
         with tempfile.TemporaryDirectory() as directory:
@@ -123,7 +123,7 @@ def test_writing_methods_raise(cluster, tmp_path, label):
         import asyncio, sys, fsspec, pinch
         from zarr.core.buffer import default_buffer_prototype
 
-        fs, root = fsspec.url_to_fs(f"pinch://{sys.argv[1]}")
+        fs, root = fsspec.url_to_fs(f"pinch://{sys.argv[1]}", follow_symlinks=False)
         old, new, mapper = f"{root}/file", f"{root}/new", fs.get_mapper(root)
         store, value = pinch.open(sys.argv[1]).get_store(), default_buffer_prototype().buffer.from_bytes(b"x")
         for statement in [
@@ -169,7 +169,7 @@ def test_mapper_takes_no_error_of_a_signal_handler_for_an_absent_key(cluster, tm
         signal.signal(signal.SIGUSR1, lambda *_: open("/absent/checkpoint", "w"))
         manifest.find_file = lambda path: signal.raise_signal(signal.SIGUSR1)
         for read in (lambda: mapper.get("file"), lambda: mapper.getitems(["file"], on_error="omit")):
-            with pytest.raises(pinch.PinchError, match="a signal handler raised FileNotFoundError"):
+            with pytest.raises(pinch.PinchError, match="FileNotFoundError.* signal handler"):
                 read()
     """
     result = run_script(cluster, code, tmp_path, label)

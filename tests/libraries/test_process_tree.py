@@ -1,5 +1,6 @@
 """A script without a launcher and its multiprocessing workers are one run."""
 
+import fcntl
 import json
 import os
 import signal
@@ -29,39 +30,48 @@ START_METHODS = ["fork", "spawn", "forkserver"]
 
 
 @pytest.fixture
-def name(cluster):
-    return cluster.publish_files({"data.bin": bytes(1_000_000)}).dataset_name
+def label(cluster):
+    return cluster.publish_files({"data.bin": bytes(1_000_000)}).label
 
 
 @pytest.mark.parametrize("method", START_METHODS)
-def test_workers_that_open_first_share_one_agent_and_version(cluster, name, tmp_path, method):
+def test_workers_that_open_first_share_one_agent(cluster, label, tmp_path, method):
     code = """
-        import subprocess
         with context.Pool(3) as pool:
             results = pool.map(read_file, range(3))
-        command = [sys.executable, "-m", "pinch", "publish", "--allow-removal"]
-        subprocess.run([*command, os.path.dirname(__file__), sys.argv[1]])
         with context.Pool(3) as pool:
             results += pool.map(read_file, range(3))
         print(len({*results, read_file()}), results[0][0])
     """
-    result = run_script(cluster, PREAMBLE + code, tmp_path, name, method, "100%", 300)
-    assert (result.returncode, result.stdout) == (0, f"{name}@2\n1 {name}@1\n"), result.stderr
+    result = run_script(cluster, PREAMBLE + code, tmp_path, label, method, "100%", 300)
+    assert (result.returncode, result.stdout) == (0, f"1 {label}\n"), result.stderr
     assert result.stderr.count("fetched") == 1
 
 
 @pytest.mark.parametrize("method", START_METHODS)
-def test_failure_that_a_worker_swallows_fails_the_script(cluster, name, tmp_path, method):
+def test_workers_that_open_on_import_keep_the_resolved_version(cluster, label, tmp_path, method):
     code = """
-        with context.Pool(1) as pool:
-            pool.apply(read_file)
+        import multiprocessing, os, subprocess, sys, pinch
+
+        dataset = pinch.open(pinch.resolve(sys.argv[1]))
+
+        def get_version():
+            return dataset.version
+
+        if __name__ == "__main__":
+            command = [sys.executable, "-m", "pinch", "publish", "--allow-removal", "--processes=1"]
+            subprocess.run([*command, os.path.dirname(__file__), sys.argv[1]])
+            for _ in range(2):
+                with multiprocessing.get_context(sys.argv[2]).Pool(1) as pool:
+                    print(pool.apply(get_version))
     """
-    result = run_script(cluster, PREAMBLE + code, tmp_path, name, method, "100kB", 1)
-    assert result.returncode == 69, result.stderr
-    assert "chunk 0 of data.bin" in result.stderr
+    name = label.partition("@")[0]
+    result = run_script(cluster, code, tmp_path, name, method)
+    assert (result.returncode, result.stdout.split()) == (0, [f"{name}@2", label, label]), result.stderr
+    assert result.stderr.count("fetched") == 1
 
 
-def test_run_lasts_until_unjoined_workers_have_exited(cluster, name, tmp_path):
+def test_run_lasts_until_unjoined_workers_have_exited(cluster, label, tmp_path):
     code = """
         def read_late():
             exit_event.wait()
@@ -73,22 +83,11 @@ def test_run_lasts_until_unjoined_workers_have_exited(cluster, name, tmp_path):
         dataset = pinch.open(sys.argv[1])
         context.Process(target=read_late).start()
     """
-    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
+    result = run_script(cluster, PREAMBLE + code, tmp_path, label, "fork")
     assert (result.returncode, result.stdout) == (0, "1000000\n"), result.stderr
 
 
-def test_refusal_reaches_a_worker(cluster, name, tmp_path):
-    code = """
-        import functools, pytest
-        with context.Pool(1) as pool, pytest.raises(pinch.AdmissionError):
-            pool.apply(functools.partial(pinch.open, sys.argv[1], cache_budget="1kB"))
-    """
-    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
-    assert result.returncode == 75, result.stderr
-    assert "Traceback" not in result.stderr
-
-
-def test_agent_survives_the_kill_of_the_workers_and_their_descendants(cluster, name, tmp_path):
+def test_agent_survives_the_kill_of_the_workers_and_their_descendants(cluster, label, tmp_path):
     """joblib does that after a task has raised."""
     code = """
         import psutil
@@ -100,22 +99,22 @@ def test_agent_survives_the_kill_of_the_workers_and_their_descendants(cluster, n
         with context.Pool(1) as pool:
             print(pool.apply(read_file) == first_result)
     """
-    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork", "100%", 300)
+    result = run_script(cluster, PREAMBLE + code, tmp_path, label, "fork", "100%", 300)
     assert (result.returncode, result.stdout) == (0, "True\n"), result.stderr
 
 
-def test_agent_is_no_child_to_wait_for(cluster, name, tmp_path):
+def test_agent_is_no_child_to_wait_for(cluster, label, tmp_path):
     code = """
         import pytest
         read_file()
         with pytest.raises(ChildProcessError):
             os.waitpid(-1, os.WNOHANG)
     """
-    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork", "100%", 300)
+    result = run_script(cluster, PREAMBLE + code, tmp_path, label, "fork", "100%", 300)
     assert result.returncode == 0, result.stderr
 
 
-def test_exit_of_an_orphaned_fork_does_not_end_the_run(cluster, name, tmp_path):
+def test_exit_of_an_orphaned_fork_does_not_end_the_run(cluster, label, tmp_path):
     code = """
         file = pinch.open(sys.argv[1]).open("data.bin")
         (exit_reader, exit_writer), (start_reader, start_writer) = os.pipe(), os.pipe()
@@ -130,12 +129,12 @@ def test_exit_of_an_orphaned_fork_does_not_end_the_run(cluster, name, tmp_path):
         os.read(exit_reader, 1)
         print(len(file.read()))
     """
-    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
+    result = run_script(cluster, PREAMBLE + code, tmp_path, label, "fork")
     assert (result.returncode, result.stdout) == (0, "1000000\n"), result.stderr
     assert result.stderr.count("fetched") == 1
 
 
-def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, name, tmp_path):
+def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, label, tmp_path):
     code = """
         import os, sys
         if os.fork():
@@ -144,15 +143,15 @@ def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, name, tmp_pa
             import pinch
             print(bool(pinch.open(sys.argv[1]).open("data.bin").read()), flush=True)
     """
-    result = run_script(cluster, code, tmp_path, name)
+    result = run_script(cluster, code, tmp_path, label)
     assert (result.returncode, result.stdout) == (0, "True\n"), result.stderr
     assert result.stderr.count(": fetched") == 1
     runs = json.loads(cluster.run_pinch("runs", "--json").stdout)
-    (run,) = (run for run in runs if run["version"] == f"{name}@1")
-    assert (run["status"], run["command"][-1], run["bytes_read"]) == ("unknown", name, 1_000_000)
+    (run,) = (run for run in runs if run["version"] == label)
+    assert (run["status"], run["command"][-1], run["bytes_read"]) == ("unknown", label, 1_000_000)
 
 
-def test_run_of_a_killed_script_ends_although_its_forked_workers_remain(cluster, name, tmp_path):
+def test_run_of_a_killed_script_ends_although_its_forked_workers_remain(cluster, label, tmp_path):
     code = """
         import concurrent.futures, multiprocessing, os, signal, sys, pinch
         pinch.open(sys.argv[1])
@@ -160,7 +159,7 @@ def test_run_of_a_killed_script_ends_although_its_forked_workers_remain(cluster,
         print(executor.submit(os.getpid).result(), os.environ["PINCH_AGENT"], flush=True)
         os.kill(os.getpid(), signal.SIGKILL)
     """
-    command = [sys.executable, write_script(tmp_path, code), name]
+    command = [sys.executable, write_script(tmp_path, code), label]
     with subprocess.Popen(command, env=cluster.environment, stdout=subprocess.PIPE, text=True) as script:
         worker_pid, address = script.stdout.readline().split()
     try:
@@ -169,20 +168,31 @@ def test_run_of_a_killed_script_ends_although_its_forked_workers_remain(cluster,
         os.kill(int(worker_pid), signal.SIGKILL)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the fork cannot be told from a daemon")
-def test_run_of_a_killed_script_ends_although_a_plain_fork_remains(cluster, name, tmp_path):
+def test_plain_fork_keeps_the_run_of_a_killed_script_as_it_keeps_a_lock(cluster, label, tmp_path):
+    """The fork can still read, so its version stays registered. A local `flock` lasts as long."""
     code = """
-        import os, signal, sys, pinch
-        pinch.open(sys.argv[1])
-        if not (pid := os.fork()):
-            signal.pause()
-        print(pid, os.environ["PINCH_AGENT"], flush=True)
-        os.kill(os.getpid(), signal.SIGKILL)
+        import fcntl, os, signal, sys, pinch
+        dataset, lock_file = pinch.open(sys.argv[1]), open(__file__)
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if os.fork():
+            os.kill(os.getpid(), signal.SIGKILL)
+        print(os.environ["PINCH_AGENT"], flush=True)
+        input()
+        print(len(dataset.open("data.bin").read()), flush=True)
+        input()
     """
-    command = [sys.executable, write_script(tmp_path, code), name]
-    with subprocess.Popen(command, env=cluster.environment, stdout=subprocess.PIPE, text=True) as script:
-        fork_pid, address = script.stdout.readline().split()
-    try:
-        wait_until(lambda: f"@{address}" not in Path("/proc/net/unix").read_text(), timeout_seconds=5)
-    finally:
-        os.kill(int(fork_pid), signal.SIGKILL)
+    script = write_script(tmp_path, code)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with (
+        subprocess.Popen([sys.executable, script, label], env=cluster.environment, **pipes) as process,
+        script.open() as lock_file,
+    ):
+        address = process.stdout.readline().strip()
+        assert process.wait() == -signal.SIGKILL
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline() == "1000000\n"
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        print(file=process.stdin, flush=True)
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        wait_until(lambda: f"@{address}" not in Path("/proc/net/unix").read_text())

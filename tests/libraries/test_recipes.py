@@ -10,7 +10,8 @@ from tests.libraries.launching import REPOSITORY_DIRECTORY, run_command
 
 
 def read_recipes(language, study):
-    text = (REPOSITORY_DIRECTORY / "docs/libraries.md").read_text().replace("study", study)
+    text = (REPOSITORY_DIRECTORY / "docs/libraries.md").read_text()
+    text = re.sub(r"study(@\d+)?", study, text)
     return "".join(re.findall(rf"^```{language}\n(.*?)^```$", text, re.MULTILINE | re.DOTALL))
 
 

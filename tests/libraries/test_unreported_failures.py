@@ -1,10 +1,11 @@
-"""A failure that a script without a launcher swallows sets its exit status. If it cannot, the read waits."""
+"""Without a launcher, a failed read or open never returns: it ends the script, or a service waits."""
 
+import contextlib
 import signal
 import subprocess
 import sys
 import textwrap
-from pathlib import Path
+import zlib
 
 import psutil
 import pytest
@@ -12,74 +13,121 @@ import pytest
 from tests.libraries.launching import REPOSITORY_DIRECTORY, create_variables
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, run_script, write_script
-from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+from tests.support.trees import create_random_bytes
+from tests.support.waiting import TIMEOUT_SECONDS
 
-FILE_BYTES = 1_000_000
-# Only `count_bytes` imports pinch. It swallows every error.
+CONTENT = create_random_bytes(1_000_000, 1)
+CHECKSUM = zlib.crc32(CONTENT)
+KILLED = -signal.SIGKILL
+# Only `read_file` imports pinch. It swallows every exception.
 PREAMBLE = """
-    import concurrent.futures, contextlib, multiprocessing, os, signal, sys
-    import psutil
+    import concurrent.futures, contextlib, ctypes, multiprocessing, os, signal, subprocess, sys, zlib
 
-    ARGUMENTS = sys.argv[1:]
+    LABEL = sys.argv[1]
+    LIMITED = {"max_fetch": "100kB", "stall_timeout": 0.1}
+    REFUSED = {"cache_budget": "1kB"}
 
     def kill_agent():
         sys.path.append(REPOSITORY_DIRECTORY)
         from checker.allocation import find_script_agent
         from tests.support.waiting import wait_until
 
-        agent = find_script_agent(os.getpid())
-        agent.kill()
+        find_script_agent(os.getpid()).kill()
         address = f"@{os.environ['PINCH_AGENT']}"
         wait_until(lambda: address not in open("/proc/net/unix").read())
 
-    def count_bytes(options, kills_agent=False):
+    def read_file(options, kills_agent=False):
         import pinch
-        with contextlib.suppress(Exception):
-            dataset = pinch.open(ARGUMENTS[0], **options)
+        try:
+            dataset = pinch.open(LABEL, **options)
             if kills_agent:
                 kill_agent()
                 dataset.prefetch("data.bin")  # The read may be a hit, which needs no agent.
-            return len(dataset.open("data.bin").read())
-        return 0
+            return zlib.crc32(dataset.open("data.bin").read())
+        except BaseException as error:
+            return type(error).__name__
 
-    def kill_agent_after_read():
-        count_bytes({})
-        kill_agent()
-
-    def call_in_worker(kind, function, *arguments):
+    def call_in(kind, function, *arguments):
+        if kind == "main":
+            return function(*arguments)
+        if kind == "thread":
+            return concurrent.futures.ThreadPoolExecutor().submit(function, *arguments).result()
         if kind == "os.fork":
-            reader, writer = os.pipe()
             if not os.fork():
-                os.write(writer, b"%d" % function(*arguments))
+                print(function(*arguments), flush=True)
                 os._exit(0)
-            return int(os.read(reader, 20))
+            return os.wait()[1]
         if kind == "nested":
-            return call_in_worker("spawn", call_in_worker, "forkserver", function, *arguments)
-        if kind == "dask worker":
-            import subprocess
+            return call_in("spawn", call_in, "forkserver", function, *arguments)
+        if kind == "Pool":
+            with multiprocessing.get_context("fork").Pool(2) as pool:
+                return pool.apply(function, arguments)
+        if kind == "joblib":
+            import joblib
+            return joblib.Parallel(2)([joblib.delayed(function)(*arguments)])[0]
+        if kind in ("LocalCluster", "--nanny", "--no-nanny"):
             from distributed import Client
-            with Client(n_workers=0, dashboard_address=None, host="127.0.0.1") as client:
-                command = ["dask", "worker", client.scheduler.address, "--no-nanny", "--no-dashboard"]
-                worker = subprocess.Popen([sys.executable, "-m", *command, "--host", "127.0.0.1"])
-                try:
-                    return client.submit(function, *arguments).result()
-                finally:
-                    worker.kill()
-        if kind == "dask":
-            from distributed import Client
-            with Client(n_workers=1, dashboard_address=None, host="127.0.0.1") as client:
+            with contextlib.ExitStack() as stack:
+                worker_count = int(kind == "LocalCluster")
+                client = Client(n_workers=worker_count, dashboard_address=None, host="127.0.0.1")
+                stack.enter_context(client)
+                if kind != "LocalCluster":
+                    options = [client.scheduler.address, kind, "--no-dashboard", "--host", "127.0.0.1"]
+                    worker = subprocess.Popen([sys.executable, "-m", "dask", "worker", *options])
+                    stack.enter_context(worker)
+                    stack.callback(worker.terminate)
                 return client.submit(function, *arguments).result()
         with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context(kind)) as executor:
             return executor.submit(function, *arguments).result()
 
-    LIMITED = {"max_fetch": "100kB", "stall_timeout": 0.1}
+    @contextlib.contextmanager
+    def start_notebook():
+        from jupyter_client.manager import KernelManager
+
+        def execute_cell(cell):
+            def handle_message(message):
+                text = message["content"].get("text", "")
+                print(text, end="", flush=True, file=getattr(sys, message["content"].get("name", "stderr")))
+            assert client.execute_interactive(cell, output_hook=handle_message)["content"]["status"] == "ok"
+
+        os.chdir(os.path.dirname(__file__))
+        manager = KernelManager(transport="ipc", ip="kernel")
+        manager.start_kernel()
+        signal.signal(signal.SIGUSR1, lambda *_: manager.interrupt_kernel())
+        client = manager.blocking_client()
+        client.start_channels()
+        client.wait_for_ready()
+        execute_cell(f"import sys; sys.argv = {sys.argv}; from analysis import *")
+        yield execute_cell
+        client.stop_channels()
+        manager.shutdown_kernel(now=True)
+
     if __name__ == "__main__":
 """.replace("REPOSITORY_DIRECTORY", repr(str(REPOSITORY_DIRECTORY)))
+WORKER_KINDS = ["fork", "spawn", "forkserver", "os.fork", "nested", "Pool", "LocalCluster"]
+SERVICE_BODIES = {
+    "notebook": "with start_notebook() as execute: execute('print(read_file({options}))')",
+    "notebook's pool": "with start_notebook() as execute:\n"
+    """    execute('print(call_in("spawn", read_file, {options}))')""",
+    "dask worker": "print(call_in('--nanny', read_file, {options}))",
+    "dask worker without a nanny": "print(call_in('--no-nanny', read_file, {options}))",
+    "declared": "os.environ['PINCH_ON_FAILURE'] = 'wait'; print(call_in('fork', read_file, {options}))",
+}
 
 
 @pytest.fixture(scope="module")
-def name(cluster):
-    return cluster.publish_files({"data.bin": bytes(FILE_BYTES)}).label  # `dask worker` needs the number.
+def label(cluster):
+    return cluster.publish_files({"data.bin": CONTENT}).label
+
+
+@pytest.fixture(scope="module")
+def lost_chunk(cluster):
+    """A version's label, and the digest of the chunk that no node has."""
+    version = cluster.publish_files({"data.bin": CONTENT})
+    files = [path for paths in cluster.find_chunk_files(version.dataset_id).values() for path in paths]
+    for path in (files := [path for path in files if path.stat().st_size >= len(CONTENT)]):
+        path.unlink()
+    return version.label, files[0].name
 
 
 def create_script(body):
@@ -87,11 +135,11 @@ def create_script(body):
 
 
 @pytest.fixture
-def start_script(cluster, name, tmp_path):
+def start_script(tmp_path):
     processes = []
 
-    def start_process(body):
-        command = [sys.executable, write_script(tmp_path, create_script(body)), name]
+    def start_process(cluster, label, body):
+        command = [sys.executable, write_script(tmp_path, create_script(body)), label]
         pipes = dict.fromkeys(("stdout", "stderr"), subprocess.PIPE)
         processes.append(psutil.Popen(command, env=cluster.environment, text=True, **pipes))
         return processes[-1]
@@ -99,8 +147,9 @@ def start_script(cluster, name, tmp_path):
     yield start_process
     for process in processes:
         if process.poll() is None:
-            for member in [*process.children(recursive=True), process]:
-                member.kill()
+            for member in [process, *process.children(recursive=True)]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    member.kill()
         process.communicate()
 
 
@@ -113,207 +162,181 @@ def read_line_with(stream, text):
     pytest.fail(f"no line has {text!r}: {''.join(lines)}")
 
 
-def raise_limit(notice, environment):
-    assert "within" not in notice  # There is no deadline.
-    subprocess.run([*PINCH_COMMAND, *notice.split()[-3:]], env=environment, check=True)
-
-
-@pytest.mark.parametrize("kind", ["fork", "spawn", "os.fork", "dask", "dask worker"])
-def test_read_waits_if_only_a_worker_imports_pinch(cluster, start_script, kind):
-    process = start_script(f"print(call_in_worker({kind!r}, count_bytes, LIMITED))")
-    raise_limit(read_line_with(process.stderr, "pinch limit"), cluster.environment)
-    assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == f"{FILE_BYTES}\n"
-    assert process.returncode == 0
+def check_success(process, expected_output):
+    stdout, stderr = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert (process.returncode, stdout) == (0, expected_output), stderr
 
 
 @pytest.mark.parametrize(
-    "arguments, cause", [("{}, True", "the agent has exited"), ("{'cache_budget': '1kB'}", "budget")]
+    "kind", ["main", "thread", *WORKER_KINDS, pytest.param("joblib", marks=pytest.mark.pinned)]
 )
-def test_worker_does_not_return_from_an_unreported_failure(start_script, arguments, cause):
-    process = start_script(f"print(call_in_worker('fork', count_bytes, {arguments}), flush=True)")
-    assert cause in read_line_with(process.stderr, "waits")
-    (worker,) = process.children()
-    process.kill()
-    assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == ""
-    wait_until(lambda: not Path(f"/proc/{worker.pid}/exe").exists())
+def test_lost_chunk_ends_the_script_and_is_named(cluster, label, lost_chunk, tmp_path, kind):
+    """`run_script` returns once no process has the script's pipes, so no worker is left."""
+    code = create_script(f"print(call_in({kind!r}, read_file, dict(stall_timeout=float(sys.argv[2]))))")
+    result = run_script(cluster, code, tmp_path, lost_chunk[0], 0.1)
+    assert (result.returncode, result.stdout) == (69 if kind in ("main", "thread") else KILLED, ""), (
+        result.stderr
+    )
+    assert result.stderr.count("the run failed: chunk 0 of data.bin") == 1 and lost_chunk[1] in result.stderr
+    control = run_script(cluster, code, tmp_path, label, TIMEOUT_SECONDS)
+    assert (control.returncode, control.stdout.split()[0]) == (0, str(CHECKSUM)), control.stderr
 
 
-def test_no_second_agent_starts_after_the_first_has_died(start_script):
-    process = start_script("""
-        call_in_worker("fork", kill_agent_after_read)
-        print(call_in_worker("fork", count_bytes, {}), flush=True)
-    """)
-    assert "the agent has exited" in read_line_with(process.stderr, "waits")
-
-
-def test_task_of_a_dask_worker_cannot_swallow_a_dead_agent(cluster, name, tmp_path):
-    body = "print(call_in_worker('dask worker', count_bytes, {}, True))"
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert (result.returncode, result.stdout) == (1, ""), result.stderr
-    assert "PinchError: the agent has exited" in result.stderr
+@pytest.mark.parametrize("kind", ["main", "thread", "Pool"])
+def test_read_raises_under_a_launcher_and_fails_the_run(cluster, lost_chunk, tmp_path, kind):
+    code = create_script(f"print(call_in({kind!r}, read_file, {{}}), flush=True); os._exit(0)")
+    label, digest = lost_chunk
+    outcome = Analysis(cluster, label, code, tmp_path, ["--no-mount", "--stall-timeout=0.1"], [label]).finish(
+        69
+    )
+    assert outcome.stdout == "ChunkUnavailableError\n" and digest in outcome.report["failure"]
 
 
 @pytest.mark.parametrize(
     "call, expected_status, cause",
     [
-        ("call_in_worker('nested', count_bytes, LIMITED)", 69, "chunk 0 of data.bin"),
-        ("call_in_worker('os.fork', count_bytes, LIMITED)", 69, "chunk 0 of data.bin"),
-        ("call_in_worker('spawn', count_bytes, {}, True)", 69, "the agent has exited"),
-        ("call_in_worker('fork', count_bytes, {'cache_budget': '1kB'})", 75, "budget"),
-        ("count_bytes({'cache_budget': '1kB'})", 75, "budget"),
+        ("read_file(LIMITED)", 69, "chunk 0 of data.bin"),
+        ("read_file({}, True)", 69, "the agent has exited"),
+        ("read_file(REFUSED)", 75, "budget"),
+        ("call_in('spawn', read_file, {}, True)", KILLED, "the agent has exited"),
+        ("call_in('fork', read_file, REFUSED)", KILLED, "budget"),
     ],
 )
-def test_swallowed_failure_sets_exit_status(cluster, name, tmp_path, call, expected_status, cause):
-    result = run_script(cluster, create_script(f"import pinch; print({call})"), tmp_path, name)
-    assert (result.returncode, result.stdout) == (expected_status, "0\n"), result.stderr
-    assert cause in result.stderr
+def test_no_exit_hides_a_failure(cluster, label, tmp_path, call, expected_status, cause):
+    body = f"print('before'); print({call}, flush=True); ctypes.CDLL(None)._exit(0)"
+    result = run_script(cluster, create_script(body), tmp_path, label)
+    assert result.returncode == expected_status and cause in result.stderr, result.stderr
+    assert result.stdout == "before\n"
 
 
-@pytest.mark.parametrize("outer", ["fork", "spawn", "forkserver"])
-@pytest.mark.parametrize("inner", ["fork", "spawn", "forkserver"])
-def test_nested_worker_is_found_by_any_command_line(cluster, name, tmp_path, outer, inner):
-    """Each interpreter starts with a command that begins with `import sys; `, as in Python 3.14."""
-    interpreter = tmp_path / "python"
-    arguments = '"${@/#from multiprocessing/import sys; from multiprocessing}"'
-    interpreter.write_text(f"#!/bin/bash\nexec {sys.executable} {arguments}\n")
-    interpreter.chmod(0o755)
-    code = f"import multiprocessing, pinch; multiprocessing.set_executable({str(interpreter)!r})"
-    body = f"print(call_in_worker({outer!r}, call_in_worker, {inner!r}, count_bytes, LIMITED))"
-    if outer != "fork" and inner == "fork":
-        body = body.replace("'fork'", "'os.fork'")
-    result = run_script(cluster, f"    {code}{create_script(body)}", tmp_path, name)
-    assert (result.returncode, result.stdout) == (69, "0\n"), result.stderr
-
-
-def test_fork_that_discards_the_exit_handlers_still_raises(cluster, name, tmp_path):
-    """multiprocessing does so in Python 3.13."""
+def test_worker_of_an_unknown_task_system_returns_no_result(cluster, label, tmp_path):
     body = """
-        import atexit, pinch
-        os.register_at_fork(after_in_child=atexit._clear)
-        print(call_in_worker("fork", count_bytes, LIMITED))
-    """
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert (result.returncode, result.stdout) == (69, "0\n"), result.stderr
-
-
-def test_subprocess_is_no_fork_without_address_randomization(cluster, name, tmp_path):
-    body = """
-        import pinch, subprocess
-        if sys.argv[2] == "a":
-            print(subprocess.run([sys.executable, *sys.argv[:2], "b"]).returncode)
+        if len(sys.argv) == 2:
+            pipes = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+            with subprocess.Popen([sys.executable, *sys.argv, "worker"], text=True, **pipes) as worker:
+                print("task", file=worker.stdin, flush=True)
+                print(repr(worker.stdout.readline()))
+            print(worker.returncode)
         else:
-            count_bytes(LIMITED)
+            for _ in sys.stdin:
+                print(read_file(LIMITED), flush=True)
     """
-    command = ["setarch", "-R", sys.executable, write_script(tmp_path, create_script(body)), name, "a"]
+    result = run_script(cluster, create_script(body), tmp_path, label)
+    assert result.stdout == "''\n69\n" and "chunk 0 of data.bin" in result.stderr, result.stderr
+
+
+def test_unreachable_cluster_ends_the_script(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    label = cluster.publish_files({"data.bin": CONTENT}).label
+    cluster.kill_nodes(*cluster.metadata_names)
+    result = run_script(cluster, create_script("print(read_file({}))"), tmp_path, label)
+    assert (result.returncode, result.stdout) == (69, "") and "the run failed" in result.stderr, result.stderr
+
+
+def test_error_in_the_arguments_raises(cluster, label, tmp_path):
+    body = """
+        import pinch, pytest
+        pytest.raises(pinch.NotFoundError, pinch.open, "absent@1")
+        pytest.raises(pinch.UsageError, pinch.open, LABEL, cache_budget="much")
+        pytest.raises(FileNotFoundError, pinch.open(LABEL).open, "absent")
+        print(read_file({}))
+    """
+    result = run_script(cluster, create_script(body), tmp_path, label)
+    assert (result.returncode, result.stdout) == (0, f"{CHECKSUM}\n"), result.stderr
+
+
+def test_invalid_failure_mode_is_refused(cluster, label, tmp_path):
+    body = "import pinch; os.environ['PINCH_ON_FAILURE'] = 'raise'; pinch.open(LABEL)"
+    assert "must be 'exit' or 'wait'" in run_script(cluster, create_script(body), tmp_path, label).stderr
+
+
+@pytest.mark.parametrize("service", SERVICE_BODIES)
+def test_service_waits_through_an_outage_and_returns_the_right_bytes(create_cluster, start_script, service):
+    """First no metadata replica answers, and then no storage node. `stall_timeout` does not apply."""
+    cluster = create_cluster(2)
+    label = cluster.publish_files({"data.bin": CONTENT}).label
+    cluster.kill_nodes(*cluster.storage_names, *cluster.metadata_names)
+    process = start_script(cluster, label, SERVICE_BODIES[service].format(options="dict(stall_timeout=0.1)"))
+    read_line_with(process.stderr, f"retries opening {label}")
+    for name in cluster.metadata_names:
+        cluster.start_node(name)
+    read_line_with(process.stderr, "waiting for chunk 0 of data.bin")
+    cluster.start_nodes()
+    check_success(process, f"{CHECKSUM}\n")
+
+
+def test_notebook_waits_until_its_limit_is_raised_or_it_is_interrupted(cluster, label, start_script):
+    body = """
+        with start_notebook() as execute_cell:
+            for cell in ("read_file(LIMITED)", "read_file({}, True)", "'alive'"):
+                execute_cell(f"print({cell})")
+    """
+    process = start_script(cluster, label, body)
+    notice = read_line_with(process.stderr, "pinch limit")
+    assert "within" not in notice  # There is no deadline.
+    subprocess.run([*PINCH_COMMAND, *notice.split()[-3:]], env=cluster.environment, check=True)
+    assert "the agent has exited" in read_line_with(process.stderr, "until it is interrupted")
+    process.send_signal(signal.SIGUSR1)
+    check_success(process, f"{CHECKSUM}\nKeyboardInterrupt\nalive\n")
+
+
+def test_notebook_opens_with_other_options_after_a_refusal(cluster, label, start_script):
+    body = """
+        with start_notebook() as execute_cell:
+            execute_cell("print(read_file(REFUSED))")
+            execute_cell("print(read_file({}))")
+    """
+    process = start_script(cluster, label, body)
+    assert "budget" in read_line_with(process.stderr, "until it is interrupted")
+    process.send_signal(signal.SIGUSR1)
+    check_success(process, f"KeyboardInterrupt\n{CHECKSUM}\n")
+
+
+@pytest.mark.parametrize("call", ["read_file({})", "call_in('fork', read_file, {})"])
+def test_failure_of_a_program_ends_the_script_whose_agent_it_uses(cluster, label, tmp_path, call):
+    body = f"""
+        if "PINCH_AGENT" in os.environ:
+            {call}
+        else:
+            import pinch
+            pinch.open(LABEL, **LIMITED)
+            print(subprocess.run([sys.executable, *sys.argv]))
+    """
+    result = run_script(cluster, create_script(body), tmp_path, label)
+    assert (result.returncode, result.stdout) == (KILLED, ""), result.stderr
+
+
+@pytest.mark.parametrize("prefix", [[], ["setarch", "-R"]])
+def test_failure_of_a_separate_script_does_not_end_its_parent(cluster, label, tmp_path, prefix):
+    """The two share a pipe, as a worker does. Without address randomization, they look like a fork too."""
+    body = """
+        if len(sys.argv) == 2:
+            import pinch
+            environment = dict(os.environ)
+            pinch.open(LABEL)
+            print(subprocess.call([sys.executable, *sys.argv, ""], env=environment, pass_fds=os.pipe()))
+        else:
+            read_file(LIMITED)
+    """
+    command = [*prefix, sys.executable, write_script(tmp_path, create_script(body)), label]
     result = subprocess.run(command, env=cluster.environment, capture_output=True, text=True)
     assert (result.returncode, result.stdout) == (0, "69\n"), result.stderr
 
 
-@pytest.mark.parametrize("statement", ["os._exit(0)", "os._exit(256)", "os.execv('/bin/true', ['true'])"])
-def test_bypassing_the_exit_handler_gives_no_success(cluster, name, tmp_path, statement):
-    body = f"concurrent.futures.ThreadPoolExecutor().submit(count_bytes, LIMITED).result(); {statement}"
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert result.returncode == 69, result.stderr
-    assert "chunk 0 of data.bin" in result.stderr
-
-
-@pytest.mark.parametrize(
-    "call, statement",
-    [
-        ("call_in_worker('fork', count_bytes, LIMITED)", "os._exit(0)"),
-        ("call_in_worker('spawn', count_bytes, LIMITED)", "os.execlp('true', 'true')"),
-        ("count_bytes({'cache_budget': '1kB'})", "os.execve('/bin/true', ['true'], {})"),
-    ],
-)
-def test_bypassing_the_exit_handler_hides_no_other_failure(cluster, name, tmp_path, call, statement):
-    result = run_script(cluster, create_script(f"import pinch; {call}; {statement}"), tmp_path, name)
-    assert result.returncode == (75 if "cache_budget" in call else 69), result.stderr
-    assert "the run failed" in result.stderr
-
-
-@pytest.mark.parametrize("statement", ["os._exit(0)", "os.execlp('true', 'true')", "pass"])
-def test_closing_all_descriptors_hides_no_failure_of_a_worker(cluster, name, tmp_path, statement):
-    body = f"import pinch; call_in_worker('fork', count_bytes, LIMITED); os.closerange(3, 999); {statement}"
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert result.returncode == 69 and "the run failed" in result.stderr, result.stderr
-
-
-@pytest.mark.parametrize("statement", ["os._exit(0)", "pass"])
-@pytest.mark.parametrize("call", ["count_bytes(SMALL)", "call_in_worker('fork', count_bytes, SMALL)"])
-def test_closing_all_descriptors_hides_no_refusal(cluster, name, tmp_path, call, statement):
-    body = f"import pinch; SMALL = {{'cache_budget': '1kB'}}; {call}; os.closerange(3, 999); {statement}"
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert result.returncode == 75, result.stderr
-
-
-def test_closing_all_descriptors_restores_no_withdrawn_refusal(cluster, name, tmp_path):
-    body = "print(count_bytes({'cache_budget': '1kB'}), count_bytes({}), flush=True)"
-    result = run_script(cluster, create_script(f"{body}; os.closerange(3, 999); os._exit(0)"), tmp_path, name)
-    assert (result.returncode, result.stdout) == (0, f"0 {FILE_BYTES}\n"), result.stderr
-
-
-@pytest.mark.parametrize("statement", ["ctypes.CDLL(None)._exit(0)", "ctypes.CDLL(None).exit(0)", "_exit(0)"])
-@pytest.mark.parametrize("call", ["call_in_worker('fork', count_bytes, LIMITED)", "count_bytes(LIMITED)"])
-def test_native_exit_hides_no_failure(cluster, name, tmp_path, call, statement):
-    body = f"""
-        from os import _exit
-        import ctypes, pinch
-        print({call}, flush=True)
-        {statement}
-    """
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert (result.returncode, result.stdout) == (-signal.SIGSYS, "0\n"), result.stderr
-
-
-# The main thread waits for another thread, which imports pinch and executes `statement`.
-THREAD_IMPORT = """
-    import ctypes, threading
-
-    def import_and_execute():
-        import pinch
-        {statement}
-        lock.release()
-
-    (lock := threading.Lock()).acquire()
-    threading.Thread(target=import_and_execute).start()
-    lock.acquire()
-"""
-
-
-@pytest.mark.parametrize("fails_in_thread", [False, True])
-def test_native_exit_hides_no_failure_after_an_import_in_a_thread(cluster, name, tmp_path, fails_in_thread):
-    statement = "print(call_in_worker('fork', count_bytes, LIMITED), flush=True)"
-    body = THREAD_IMPORT.format(statement=statement if fails_in_thread else "pass")
-    body += f"    {'pass' if fails_in_thread else statement}; ctypes.CDLL(None)._exit(0)"
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert (result.returncode, result.stdout) == (-signal.SIGSYS, "0\n"), result.stderr
-
-
-def test_refusal_can_be_withdrawn_after_an_import_in_a_thread(cluster, name, tmp_path):
-    body = THREAD_IMPORT.format(statement="print(count_bytes({'cache_budget': '1kB'}))")
-    result = run_script(cluster, create_script(f"{body}    print(count_bytes({{}}))"), tmp_path, name)
-    assert (result.returncode, result.stdout) == (0, f"0\n{FILE_BYTES}\n"), result.stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: a refusal installs no seccomp filter")
-@pytest.mark.parametrize("function_name", ["_exit", "exit"])
-def test_native_exit_hides_no_refusal(cluster, name, tmp_path, function_name):
-    body = "import ctypes; print(count_bytes({'cache_budget': '1kB'}), flush=True)"
+def test_nested_worker_is_found_with_the_command_line_of_python_3_14(cluster, label, tmp_path):
+    interpreter = tmp_path / "python"
+    arguments = '"${@/#from multiprocessing/import sys; from multiprocessing}"'
+    interpreter.write_text(f"#!/bin/bash\nexec {sys.executable} {arguments}\n")
+    interpreter.chmod(0o755)
+    code = f"    import multiprocessing; multiprocessing.set_executable({str(interpreter)!r})"
     result = run_script(
-        cluster, create_script(f"{body}; ctypes.CDLL(None).{function_name}(0)"), tmp_path, name
+        cluster, code + create_script("print(call_in('nested', read_file, LIMITED))"), tmp_path, label
     )
-    if result.stdout != "0\n":
-        pytest.fail(f"the open was not refused: {result}")
-    assert result.returncode != 0
+    assert (result.returncode, result.stdout) == (KILLED, ""), result.stderr
 
 
-def test_bypassing_the_exit_handler_without_a_failure_succeeds(cluster, name, tmp_path):
-    result = run_script(cluster, create_script("count_bytes({}); os._exit(0)"), tmp_path, name)
-    assert result.returncode == 0, result.stderr
-
-
-def test_native_thread_that_reads_at_exit_is_not_blocked(cluster, name, tmp_path):
-    """The finalizer joins the thread, as pyarrow does with those that read ahead."""
+def test_native_thread_that_reads_ahead_at_exit_is_not_blocked(cluster, label, tmp_path):
+    """The finalizer joins the thread, as pyarrow does. The thread's read waits at `max_fetch`."""
     body = """
         import _thread, pinch
 
@@ -321,50 +344,38 @@ def test_native_thread_that_reads_at_exit_is_not_blocked(cluster, name, tmp_path
             def __del__(self):
                 self.lock.acquire()
 
-        def read_until_error(lock):
-            while count_bytes({}):
-                has_read.release() if has_read.locked() else None
-            lock.release()
+        def read_ahead(lock):
+            file = dataset.open("data.bin")
+            file.read(1)
+            has_read.release()
+            try:
+                file.read()
+            except pinch.PinchError:
+                lock.release()
 
-        count_bytes({})
+        dataset = pinch.open(LABEL, max_fetch="100kB", stall_timeout=10_000)
         lock, has_read = _thread.allocate_lock(), _thread.allocate_lock()
         lock.acquire(), has_read.acquire()
-        _thread.start_new_thread(read_until_error, (lock,))
+        _thread.start_new_thread(read_ahead, (lock,))
         has_read.acquire()
         sys.finalizer = Finalizer()
         sys.finalizer.lock = lock
     """
-    result = run_script(cluster, create_script(body), tmp_path, name)
+    result = run_script(cluster, create_script(body), tmp_path, label)
     assert result.returncode == 0, result.stderr
 
 
-def test_interrupt_ends_a_read_that_is_stalled_in_another_thread(start_script):
-    process = start_script("""
-        import pinch
+@pytest.mark.parametrize("first_reader", ["main", "fork"])
+def test_interrupt_ends_a_read_that_is_stalled_in_another_thread(cluster, label, start_script, first_reader):
+    body = f"""
         signal.signal(signal.SIGINT, signal.default_int_handler)
-        file = pinch.open(ARGUMENTS[0], max_fetch="100kB", stall_timeout=10_000).open("data.bin")
-        future = concurrent.futures.ThreadPoolExecutor().submit(file.read)
+        code = f"import pinch; pinch.open({{LABEL!r}}, max_fetch='100kB', stall_timeout=10_000)"
+        call_in({first_reader!r}, exec, code)
+        future = concurrent.futures.ThreadPoolExecutor().submit(read_file, {{}})
         print("submitted", flush=True)
         future.result()
-    """)
-    read_line_with(process.stdout, "submitted")
-    read_line_with(process.stderr, "pinch limit")
-    process.send_signal(signal.SIGINT)
-    assert "KeyboardInterrupt" in process.communicate(timeout=TIMEOUT_SECONDS)[1]
-    assert process.returncode != 0
-
-
-def test_interrupt_ends_a_stalled_read_in_a_run_that_a_worker_has_started(start_script):
-    process = start_script("""
-        import pinch
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-        with multiprocessing.get_context("fork").Pool(1) as pool:
-            code = "import pinch; pinch.open(name, max_fetch='100kB', stall_timeout=10_000)"
-            pool.apply(exec, [code, {"name": ARGUMENTS[0]}])
-        future = concurrent.futures.ThreadPoolExecutor().submit(count_bytes, {})
-        print("submitted", flush=True)
-        future.result()
-    """)
+    """
+    process = start_script(cluster, label, body)
     read_line_with(process.stdout, "submitted")
     read_line_with(process.stderr, "pinch limit")
     process.send_signal(signal.SIGINT)
@@ -375,15 +386,15 @@ def test_interrupt_ends_a_stalled_read_in_a_run_that_a_worker_has_started(start_
 @pytest.mark.parametrize(
     "body, expected_outcome",
     [
-        ("atexit.register(lambda: print(count_bytes({}))); count_bytes({})", (0, f"{FILE_BYTES}\n")),
-        ("atexit.register(count_bytes, LIMITED); import pinch", (69, "")),
-        ("atexit.register(count_bytes, LIMITED)", (69, "")),
-        ("import pinch; finalizer = Finalizer(pinch.open(sys.argv[1]).open('data.bin').read)", (69, "")),
-        ("import pinch; finalizer = Finalizer(pinch.open(sys.argv[1]).open('data.bin').close)", (0, "")),
-        ("count_bytes({}); threading.Thread(target=read_forever, daemon=True).start()", (0, "")),
+        ("atexit.register(lambda: print(read_file({}))); read_file({})", (0, f"{CHECKSUM}\n")),
+        ("atexit.register(read_file, LIMITED)", (69, "")),
+        ("finalizer = Finalizer(open_file().read)", (0, "")),
+        ("finalizer = Finalizer(open_file(**LIMITED).read)", (69, "")),
+        ("finalizer = Finalizer(open_file().close); kill_agent()", (0, "")),
+        ("read_file({}); threading.Thread(target=read_forever, daemon=True).start()", (0, "")),
     ],
 )
-def test_read_during_interpreter_shutdown(cluster, name, tmp_path, body, expected_outcome):
+def test_read_during_interpreter_shutdown(cluster, label, tmp_path, body, expected_outcome):
     definitions = """
         import atexit, threading
 
@@ -393,160 +404,64 @@ def test_read_during_interpreter_shutdown(cluster, name, tmp_path, body, expecte
             def __del__(self):
                 self.function()
 
+        def open_file(**options):
+            import pinch
+            return pinch.open(LABEL, **options).open("data.bin")
+
         def read_forever():
             while True:
-                count_bytes({})
+                read_file({})
     """
-    result = run_script(cluster, create_script(f"{textwrap.dedent(definitions)}\n{body}"), tmp_path, name)
+    result = run_script(cluster, create_script(f"{textwrap.dedent(definitions)}\n{body}"), tmp_path, label)
     assert (result.returncode, result.stdout) == expected_outcome, result.stderr
+    assert "Exception ignored" not in result.stderr
 
 
-@pytest.mark.parametrize(
-    "family, call",
-    [
-        ("AF_INET", "count_bytes(LIMITED)"),
-        ("AF_UNIX", "count_bytes(LIMITED)"),
-        ("AF_INET", "os.wait() if os.fork() else count_bytes(LIMITED)"),
-    ],
-)
-def test_worker_of_an_unknown_task_system_returns_no_result(cluster, name, tmp_path, family, call):
-    body = f"""
-        import subprocess
-        from multiprocessing.connection import Client, Listener
-        if len(sys.argv) == 2:
-            with Listener(("127.0.0.1", 0) if {family == "AF_INET"} else f"\\0{{os.getpid()}}") as listener:
-                subprocess.Popen([sys.executable, *sys.argv, repr(listener.address)])
-                with contextlib.suppress(EOFError):
-                    print(listener.accept().recv() == 0)
-        else:
-            import pinch
-            connection = Client(eval(sys.argv[2]))
-            connection.send({call})
-    """
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert "True" not in result.stdout and "chunk 0 of data.bin" in result.stderr
-
-
-def test_worker_starts_the_agent_without_pidfd_open(cluster, name, tmp_path):
+def test_worker_starts_the_agent_without_pidfd_open(cluster, label, tmp_path):
     body = """
         def refuse_call(pid):
             raise OSError(38, "Function not implemented")
 
-        import pinch
         os.pidfd_open = refuse_call
-        print(call_in_worker("fork", count_bytes, {}), count_bytes({}))
+        print(call_in("fork", read_file, {}), read_file({}))
     """
-    result = run_script(cluster, create_script(body), tmp_path, name)  # The agent holds standard error.
-    assert (result.returncode, result.stdout) == (0, f"{FILE_BYTES} {FILE_BYTES}\n"), result.stderr
+    result = run_script(cluster, create_script(body), tmp_path, label)
+    assert (result.returncode, result.stdout) == (0, f"{CHECKSUM} {CHECKSUM}\n"), result.stderr
     assert result.stderr.count("fetched") == 1
 
 
-def test_other_network_namespace_is_named(cluster, name, tmp_path):
+def test_other_network_namespace_is_named(cluster, label, tmp_path):
     body = """
         if len(sys.argv) == 2:
             os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "isolated"])
-        count_bytes({})
+        read_file({})
     """
-    outcome = Analysis(cluster, name, create_script(body), tmp_path, ["--no-mount"], [name]).finish(69)
+    outcome = Analysis(cluster, label, create_script(body), tmp_path, ["--no-mount"], [label]).finish(69)
     assert "another network namespace" in outcome.stderr and "has exited" not in outcome.stderr
 
 
-def test_worker_of_a_subprocess_fails_the_script_that_owns_the_agent(cluster, name, tmp_path):
-    body = """
-        if "PINCH_AGENT" in os.environ:
-            call_in_worker("fork", count_bytes, {})
-        else:
-            import pinch, subprocess
-            pinch.open(sys.argv[1], **LIMITED)
-            subprocess.run([sys.executable, *sys.argv])
-    """
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert result.returncode == 69, result.stderr
-
-
-def test_refusal_is_no_failure_once_other_options_are_admitted(cluster, name, tmp_path):
-    body = "print(count_bytes({'cache_budget': '1kB'}), count_bytes({'cache_budget': '8MiB'}))"
-    result = run_script(cluster, create_script(body), tmp_path, name)
-    assert (result.returncode, result.stdout) == (0, f"0 {FILE_BYTES}\n"), result.stderr
-
-
-def test_admission_of_another_dataset_withdraws_no_refusal(cluster, name, study, tmp_path):
-    body = "count_bytes({'cache_budget': '1kB'}); import pinch; pinch.open(sys.argv[2])"
-    result = run_script(cluster, create_script(body), tmp_path, name, study)
-    assert result.returncode == 75, result.stderr
-
-
-def test_spawned_workers_that_open_on_import_do_not_end_the_run(cluster, name, tmp_path):
-    code = """
-        import multiprocessing, sys, pinch
-
-        if __name__ != "__main__":
-            pinch.open(sys.argv[1])
-        else:
-            for _ in range(2):
-                worker = multiprocessing.get_context("spawn").Process()
-                worker.start()
-                worker.join()
-    """
-    result = run_script(cluster, code, tmp_path, name)
-    assert (result.returncode, result.stderr.count("fetched")) == (0, 1), result.stderr
-
-
-def test_exhausted_descriptors_give_zarr_no_fill_values(cluster, study, tmp_path):
+@pytest.mark.pinned
+def test_exhausted_descriptors_give_zarr_no_fill_values(cluster, tmp_path):
+    files = {
+        ".zarray": b'{"zarr_format": 2, "shape": [2], "chunks": [1], "dtype": "|u1", "order": "C", ',
+        "0": b"a",
+        "1": b"b",
+    }
+    files[".zarray"] += b'"fill_value": 0, "compressor": null, "filters": null}'
     code = f"""
         import sys
         sys.path[:0] = {create_variables(2)["PYTHONPATH"].split(":")!r}
         import concurrent.futures, contextlib, os, resource, zarr
 
-        array = zarr.open(f"pinch://{{sys.argv[1]}}/format2.zarr/chunked", mode="r")
-        array[0, 0]
+        array = zarr.open(f"pinch://{{sys.argv[1]}}", mode="r")
+        print(array[0], flush=True)
         with concurrent.futures.ThreadPoolExecutor() as executor:
             resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
-            descriptors = []
             with contextlib.suppress(OSError):
                 while True:
-                    descriptors.append(os.dup(1))
-            print(type(executor.submit(lambda: array[:]).exception()).__name__)
-            for descriptor in descriptors:
-                os.close(descriptor)
+                    os.dup(1)
+            print(executor.submit(lambda: array[1]).exception())
     """
-    result = run_script(cluster, code, tmp_path, study)
-    assert (result.returncode, result.stdout) == (69, "UnavailableError\n"), result.stderr
+    result = run_script(cluster, code, tmp_path, cluster.publish_files(files).label)
+    assert (result.returncode, result.stdout) == (69, "97\n"), result.stderr
     assert "Too many open files" in result.stderr
-
-
-def test_notebook_waits_for_data_and_cannot_swallow_a_dead_agent(cluster, name, start_script, tmp_path):
-    body = f"""
-        from jupyter_client.manager import KernelManager
-
-        manager = KernelManager(transport="ipc", ip="kernel")
-        os.chdir({str(tmp_path)!r})
-        manager.start_kernel()
-        client = manager.blocking_client()
-        client.start_channels()
-        client.wait_for_ready()
-        for cell in (
-            f"import sys; sys.argv = {{sys.argv}}; from analysis import *",
-            "assert count_bytes(LIMITED) == {FILE_BYTES}",
-            "kill_agent()",
-            "concurrent.futures.ThreadPoolExecutor().submit(count_bytes, {{}}).result()",
-        ):
-            print(client.execute_interactive(cell)["content"]["status"])
-        client.stop_channels()
-        manager.shutdown_kernel()
-    """
-    process = start_script(body)
-    raise_limit(read_line_with(process.stderr, "pinch limit"), cluster.environment)
-    assert process.communicate(timeout=TIMEOUT_SECONDS)[0].split() == ["ok", "ok", "ok", "error"]
-
-
-def test_refusal_of_a_command_outside_the_run_does_not_fail_the_script(cluster, tmp_path):
-    code = """
-        import subprocess, sys, pinch
-        pinch.open(sys.argv[1])
-        code = f"import pinch; pinch.open({sys.argv[1]!r}, cache_budget='1MB')"
-        command = ["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION", sys.executable, "-c", code]
-        print(subprocess.run(command).returncode)
-    """
-    result = run_script(cluster, code, tmp_path, cluster.publish_files({"number": b"1"}).label)
-    assert (result.returncode, result.stdout) == (0, "75\n"), result.stderr

@@ -1,5 +1,6 @@
 """A library gets the same result from a URL as from the local path."""
 
+import json
 import os
 import sys
 
@@ -20,32 +21,49 @@ LINKS = {
     "loop": "loop",
 }
 LISTINGS = """
-    import sys, dask.bag, fsspec, pandas, pyarrow.dataset, xarray, zarr
+    import sys, dask.bag, fsspec, pandas, pinch, pyarrow.dataset, xarray, zarr
 
     root = sys.argv[1]
     filesystem, prefix = fsspec.url_to_fs(root)
-    cohort = f"{root}/cohort/*/power.zarr"
-    for result in (
-        len(pandas.read_parquet(f"{root}/flat")),
-        len(pandas.read_parquet(f"{root}/hive")),
-        pyarrow.dataset.dataset(f"{prefix}//hive", filesystem=filesystem).count_rows(),
-        xarray.open_mfdataset(cohort, engine="zarr", consolidated=False).sizes["trial"],
-        xarray.open_mfdataset(cohort.replace("*", "*/."), engine="zarr", consolidated=False).sizes["trial"],
-        *(
-            xarray.open_mfdataset(f"{root}/{pattern}/power.zarr", engine="zarr").trial.values.tolist()
-            for pattern in ("cohort/.*", "cohort/?*", "cohort/**", "**/sub-01")
-        ),
-        pyarrow.dataset.dataset(f"{prefix}/hive//", filesystem=filesystem, partitioning="hive").schema.names,
-        dask.bag.read_text(f"{root}/cohort/*/notes.txt").compute(scheduler="sync"),
-        len(filesystem.glob(f"{prefix}/cohort/*/notes.txt")),
-        len(filesystem.find(prefix)),
-        sorted(fsspec.get_mapper(f"{root}/./flat")),
-        sorted(zarr.open_group(f"{root}/cohort/sub-01/power.zarr", mode="r")),
-        sorted(zarr.open_group(root, mode="r")["group"]),
-        (filesystem.exists(f"{prefix}/loop"), filesystem.lexists(f"{prefix}/loop")),
-    ):
-        print(result)
+
+    def list_trials(pattern):
+        arguments = dict(engine="zarr", consolidated=False)
+        return xarray.open_mfdataset(f"{root}/{pattern}/power.zarr", **arguments).trial.values.tolist()
+
+    def open_table(path):
+        options = dict(filesystem=filesystem) if "://" in root else {}
+        return pyarrow.dataset.dataset(path, partitioning="hive", **options)
+
+    for expression in sys.argv[2:]:
+        try:
+            print(eval(expression))
+        except pinch.UsageError as error:
+            print("refused" if "follow_symlinks" in str(error) else error)
 """
+UNAMBIGUOUS_LISTINGS = [
+    "len(pandas.read_parquet(f'{root}/flat'))",
+    "open_table(f'{prefix}/pilot/day=2//').count_rows()",
+    "list_trials('cohort/*-01')",
+    "len(filesystem.glob(f'{prefix}/cohort/*'))",
+    "len(filesystem.glob(f'{prefix}/*/*/1.parquet'))",
+    "sorted(fsspec.get_mapper(f'{root}/./flat'))",
+    "sorted(zarr.open_group(f'{root}/cohort/sub-01/power.zarr', mode='r'))",
+    "sorted(zarr.open_group(root, mode='r')['group'])",
+    "filesystem.exists(f'{prefix}/loop'), filesystem.lexists(f'{prefix}/loop')",
+]
+# On a local path, these enter a symlink to a directory.
+FOLLOWING_LISTINGS = [
+    "len(pandas.read_parquet(f'{root}/hive'))",
+    "open_table(f'{prefix}//hive').count_rows()",
+    "open_table(f'{prefix}/hive//').to_table().to_pydict()",
+    "list_trials('cohort/s*')",
+]
+SKIPPING_LISTINGS = [
+    "dask.bag.read_text(f'{root}/cohort/*/notes.txt').compute(scheduler='sync')",
+    "len(filesystem.glob(f'{prefix}/cohort/*/notes.txt'))",
+    "len(filesystem.glob(f'{prefix}/**/notes.txt'))",
+    "len(filesystem.find(prefix))",
+]
 # The handler raises in the first query of the manifest, then in the second, and so on.
 INTERRUPTED_CALLS = """
     import itertools, signal, sys, fsspec, pinch, zarr
@@ -87,9 +105,7 @@ INTERRUPTED_CALLS = """
             try:
                 result = function()
             except (TimeoutError, pinch.PinchError) as error:
-                assert type(error) is TimeoutError or (
-                    function is read_group and type(error.__cause__) is TimeoutError
-                )
+                assert TimeoutError in (type(error), type(error.__cause__))
             else:
                 assert result == expected and remaining_count > 0 and query_count > 1, (result, query_count)
                 break
@@ -98,7 +114,7 @@ INTERRUPTED_CALLS = """
 
 @pytest.fixture(scope="module")
 def published_source(cluster, tmp_path_factory):
-    """Return the dataset's name, and what LISTINGS prints for its local copy."""
+    """Return the local copy and the version's label."""
     source, name = tmp_path_factory.mktemp("source"), create_dataset_name()
     variables = {key: ("time", np.arange(5.0)) for key in (name, f"{name}_filtered", "speed")}
     xarray.Dataset(variables).to_zarr(source, group="group", consolidated=False)
@@ -111,18 +127,41 @@ def published_source(cluster, tmp_path_factory):
         (source / path / "notes.txt").write_text(path)
     for path, target in LINKS.items():
         (source / path).symlink_to(target)
-    cluster.publish_directory(source, name)
-    directory = tmp_path_factory.mktemp("local")
-    command = [sys.executable, write_script(directory, LISTINGS), source]
-    return name, run_command(cluster, command, directory).stdout
+    return source, cluster.publish_directory(source, name).label
 
 
-@pytest.mark.parametrize("template", ["{}", "{}/", "{}/.", "/{}"])
-def test_listings_equal_those_of_the_local_path(cluster, published_source, tmp_path, template):
-    name, expected = published_source
-    command = [sys.executable, write_script(tmp_path, LISTINGS), f"pinch://{template.format(name)}"]
-    assert expected.startswith("20\n" * 5) and f"{name}_filtered" in expected
-    assert run_command(cluster, command, tmp_path).stdout == expected
+def run_listings(cluster, directory, root, expressions, **options):
+    prefix = ["env", f"FSSPEC_PINCH={json.dumps(options)}"]
+    command = [*prefix, sys.executable, write_script(directory, LISTINGS), root, *expressions]
+    return run_command(cluster, command, directory).stdout.splitlines()
+
+
+@pytest.mark.parametrize(
+    "template, follows_symlinks",
+    [("{}", True), ("{}", False), ("{}", None), ("{}/", True), ("{}/.", False), ("/{}", None)],
+)
+def test_listing_equals_that_of_the_local_path_or_is_refused(
+    cluster, published_source, tmp_path, template, follows_symlinks
+):
+    source, label = published_source
+    ambiguous = {True: FOLLOWING_LISTINGS, False: SKIPPING_LISTINGS, None: []}[follows_symlinks]
+    expected = run_listings(cluster, tmp_path, source, expressions := UNAMBIGUOUS_LISTINGS + ambiguous)
+    assert expected[0] == "20" and "refused" not in expected
+    if follows_symlinks is None:
+        expressions += FOLLOWING_LISTINGS + SKIPPING_LISTINGS
+        expected += ["refused"] * (len(expressions) - len(expected))
+    url = f"pinch://{template.format(label)}"
+    assert run_listings(cluster, tmp_path, url, expressions, follow_symlinks=follows_symlinks) == expected
+
+
+def test_xarray_matches_hidden_names_in_any_url_without_pinch_too(cluster, published_source, tmp_path):
+    """For a local path it calls `glob.glob`, and for a URL fsspec's `glob`."""
+    source, label = published_source
+    roots, expressions = (
+        [source, f"local://{source}", f"pinch://{label}"],
+        ["len(list_trials('cohort/*0[13]'))"],
+    )
+    assert [run_listings(cluster, tmp_path, root, expressions) for root in roots] == [["10"], ["20"], ["20"]]
 
 
 def test_dataset_resolves_paths_as_os_does(cluster, tmp_path):
@@ -164,77 +203,80 @@ def test_error_of_a_signal_handler_is_never_an_absent_path(cluster, tmp_path):
 
 
 @pytest.mark.pinned
-def test_duckdb_gets_the_files_of_the_local_path(cluster, tmp_path):
-    source = tmp_path / "source"
-    for index, path in enumerate(["flat/0.parquet", "hive/day=1/0.parquet", "pilot/day=2/0.parquet"]):
-        (source / path).parent.mkdir(parents=True)
-        pd.DataFrame({"trial": [1 << index]}).to_parquet(source / path)
-    for path in ("flat/1.parquet", "hive/day=2"):
-        (source / path).symlink_to(LINKS[path])
-    code = """
-        import concurrent.futures, sys, duckdb, fsspec
-
-        root = sys.argv[1]
-        filesystem, prefix = fsspec.url_to_fs(root)
-        duckdb.register_filesystem(fsspec.filesystem("pinch"))
-        for pattern in "flat flat/ flat/** hive hive/*/* hive/*/./* hive/** hive/**/*.parquet */**".split():
-            query = f"select sum(trial) from read_parquet('{root}/{pattern}', hive_partitioning = false)"
-            print(pattern, duckdb.sql(query).fetchall())
-        for pattern in "* */* ** hive/*/**/*.parquet hive/**/day=2/* **/[!0].parq?et absent/*".split():
-            paths = duckdb.sql(f"from glob('{root}/{pattern}')").fetchall()
-            print(pattern, sorted(path.removeprefix(root) for path, in paths))
-        with concurrent.futures.ThreadPoolExecutor() as pool:
-            print(len(pool.submit(filesystem.glob, f"{prefix}/*").result()))
-    """
-    roots = source, f"pinch://{cluster.publish_directory(source).label}"
-    script = write_script(tmp_path, code)
-    expected, actual = (run_command(cluster, [sys.executable, script, root], tmp_path) for root in roots)
-    assert actual.stdout == expected.stdout and expected.stdout.startswith("flat [(")
-
-
-@pytest.mark.pinned
-def test_zarr_2_lists_the_keys_of_the_local_path(cluster, tmp_path):
-    source = write_tree(tmp_path / "source", {"a/.zgroup": b'{"zarr_format": 2}', "b/0": b"chunk"})
-    for path, target in {"a/group-link": "../b", "a/file-link": "../b/0"}.items():
+def test_zarr_2_lists_the_keys_of_the_local_path_or_is_refused(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {f"{name}/.zgroup": b'{"zarr_format": 2}' for name in "ab"})
+    for path, target in {"a/file-link": "../b/.zgroup", "b/group-link": "../a"}.items():
         (source / path).symlink_to(target)
     code = """
-        import sys, zarr
-        store, copy = zarr.open(f"{sys.argv[1]}/a", mode="r").store, {}
-        print(zarr.copy_store(store, copy), sorted(copy.items()), sorted(store), len(store))
+        import sys, pinch, zarr
+        for name in "ab":
+            store, copy = zarr.open(f"{sys.argv[1]}/{name}", mode="r").store, {}
+            try:
+                print(zarr.copy_store(store, copy), sorted(copy.items()), sorted(store), len(store))
+            except pinch.UsageError:
+                print("refused")
     """
     roots = source, f"pinch://{cluster.publish_directory(source).label}"
     commands = ([sys.executable, write_script(tmp_path, code), root] for root in roots)
     expected, actual = (run_command(cluster, command, tmp_path, zarr_version=2) for command in commands)
-    assert actual.stdout == expected.stdout and "file-link" in expected.stdout
+    assert actual.stdout.splitlines() == [expected.stdout.splitlines()[0], "refused"]
+    assert "file-link" in actual.stdout
 
 
-def query_duckdb(cluster, tmp_path, paths, patterns):
-    """Return the output for the local path and for the URL. Each file has one row."""
+def query_duckdb(cluster, tmp_path, paths, patterns, links=()):
+    """Return the rows for the local path, for fsspec's own local file system, and for Pinch's URL."""
     source = write_tree(tmp_path / "source", {path: b"n\n%d\n" % index for index, path in enumerate(paths)})
+    for path, target in links:
+        (source / path).symlink_to(target)
     code = """
-        import sys, duckdb, fsspec
+        import json, sys, duckdb, fsspec
+        from fsspec.implementations.local import LocalFileSystem
 
-        duckdb.register_filesystem(fsspec.filesystem("pinch"))
-        for pattern in sys.argv[2:]:
+        class DiskFileSystem(LocalFileSystem):
+            protocol = "disk"
+
+            @classmethod
+            def _strip_protocol(cls, path):
+                return super()._strip_protocol(path.removeprefix("disk://"))
+
+        def read_rows(path):
             try:
-                print(duckdb.sql(f"from read_csv('{sys.argv[1]}/{pattern}')").fetchall())
-            except (duckdb.Error, ValueError):
-                print("error")
+                return [row[0] for row in duckdb.sql(f"select n from read_csv('{path}')").fetchall()]
+            except duckdb.Error as error:
+                return "refused" if "follow_symlinks" in str(error) else "error"
+
+        for filesystem in (DiskFileSystem(), fsspec.filesystem("pinch")):
+            duckdb.register_filesystem(filesystem)
+        roots = sys.argv[1], f"disk://{sys.argv[1]}", f"pinch://{sys.argv[2]}"
+        print(json.dumps([[read_rows(f"{root}/{pattern}") for pattern in sys.argv[3:]] for root in roots]))
     """
-    roots = source, f"pinch://{cluster.publish_directory(source).label}"
-    commands = ([sys.executable, write_script(tmp_path, code), root, *patterns] for root in roots)
-    return [run_command(cluster, command, tmp_path).stdout for command in commands]
+    command = [sys.executable, write_script(tmp_path, code), source, cluster.publish_directory(source).label]
+    return json.loads(run_command(cluster, [*command, *patterns], tmp_path).stdout)
 
 
 @pytest.mark.pinned
-def test_duckdb_reads_a_path_with_brackets_and_no_file_twice(cluster, tmp_path):
-    paths = ["a/unit[2].csv", "run[1]/x.csv", "top.csv"]
-    expected, actual = query_duckdb(cluster, tmp_path, paths, [*paths[:2], "**/**/x.csv", "*/../top.csv"])
-    assert actual == expected == "[(0,)]\n[(1,)]\nerror\n[(2,)]\n"
+def test_duckdb_reads_the_files_of_the_local_path_or_is_refused(cluster, tmp_path):
+    paths = ["flat/0.csv", "hive/day=1/0.csv", "pilot/day=2/0.csv"]
+    links = [("flat/1.csv", "../pilot/day=2/0.csv"), ("hive/day=2", "../pilot/day=2")]
+    patterns = [
+        "flat/0.csv",
+        "flat/*.csv",
+        "pilot/**/*.csv",
+        "hive/*1/*",
+        "absent/*",
+        "hive/*/*",
+        "hive/**/*.csv",
+    ]
+    local_rows, _, rows = query_duckdb(cluster, tmp_path, paths, patterns, links)
+    assert local_rows == [[0], [0, 2], [2], [1], "error", [1, 2], [1]]
+    assert rows == [*local_rows[:-2], "refused", "refused"]
 
 
 @pytest.mark.pinned
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB sorts the paths that fsspec returns")
-def test_duckdb_reads_files_in_the_local_order(cluster, tmp_path):
-    expected, actual = query_duckdb(cluster, tmp_path, ["a/x.csv", "b.csv", "c.csv"], ["**/*.csv"])
-    assert actual == expected
+def test_duckdb_expands_a_pattern_as_with_any_fsspec_file_system(cluster, tmp_path):
+    """It sorts the files of a URL by path, and those of a local path by depth."""
+    paths = ["a/x.csv", "b.csv", "c.csv", "d/unit[2].csv", "run[1]/x.csv"]
+    patterns = ["**/*.csv", *paths[3:], "**/**/x.csv", "*/../b.csv", "a", "a/**", "*/./x.csv"]
+    local_rows, fsspec_rows, rows = query_duckdb(cluster, tmp_path, paths, patterns)
+    assert rows == fsspec_rows
+    assert rows[0] != local_rows[0] and sorted(rows[0]) == sorted(local_rows[0])

@@ -39,8 +39,8 @@ def source(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def name(source):
-    return publish_directory(load_client_config(), source, create_dataset_name()).version.dataset_name
+def label(source):
+    return publish_directory(load_client_config(), source, create_dataset_name()).version.label
 
 
 @pytest.fixture
@@ -52,8 +52,8 @@ def filesystem():
 @given(
     st.lists(st.tuples(st.just("seek"), OFFSETS) | st.tuples(st.sampled_from(["read", "readline"]), SIZES))
 )
-def test_buffered_reads_equal_those_of_a_local_file(name, operations):
-    file, local_file = pinch.open(name).open("lines.bin"), io.BytesIO(FILES["lines.bin"])
+def test_buffered_reads_equal_those_of_a_local_file(label, operations):
+    file, local_file = pinch.open(label).open("lines.bin"), io.BytesIO(FILES["lines.bin"])
     for method, argument in operations:
         assert getattr(file, method)(argument) == getattr(local_file, method)(argument)
         assert file.tell() == local_file.tell()
@@ -69,12 +69,12 @@ def read_into_bytes(file, size):
     "read_record",
     [lambda file: file.read(300), lambda file: file.readline(), lambda file: read_into_bytes(file, 5000)],
 )
-def test_threads_that_share_a_file_get_each_record_once(name, read_record):
+def test_threads_that_share_a_file_get_each_record_once(label, read_record):
     def read_records(file):
         return list(iter(lambda: read_record(file), b""))
 
     with ThreadPoolExecutor(4) as executor:
-        results = executor.map(read_records, [pinch.open(name).open("large.bin")] * 4)
+        results = executor.map(read_records, [pinch.open(label).open("large.bin")] * 4)
     records = sorted(record for result in results for record in result)
     is_equal = records == sorted(read_records(io.BytesIO(FILES["large.bin"])))
     assert is_equal
@@ -84,9 +84,9 @@ def test_threads_that_share_a_file_get_each_record_once(name, read_record):
     "read_record",
     [lambda file: file.read(300), lambda file: file.readline(), lambda file: read_into_bytes(file, 5000)],
 )
-def test_seek_of_another_thread_moves_no_pending_read(filesystem, name, monkeypatch, read_record):
-    file = filesystem.open(f"{name}/large.bin")
-    client = pinch.open(name).reader.client
+def test_seek_of_another_thread_moves_no_pending_read(filesystem, label, monkeypatch, read_record):
+    file = filesystem.open(f"{label}/large.bin")
+    client = pinch.open(label).reader.client
     read_piece = client.read_piece
 
     def read_piece_after_seek(*arguments):
@@ -101,9 +101,9 @@ def test_seek_of_another_thread_moves_no_pending_read(filesystem, name, monkeypa
 
 
 @pytest.mark.parametrize("method", ["read", "readinto"])
-def test_seek_and_read_of_a_native_caller_are_atomic(filesystem, name, method):
+def test_seek_and_read_of_a_native_caller_are_atomic(filesystem, label, method):
     """DuckDB calls both while it holds the GIL. Another thread seeks as soon as the read enters Python."""
-    file, buffer = filesystem.open(f"{name}/large.bin"), bytearray(100)
+    file, buffer = filesystem.open(f"{label}/large.bin"), bytearray(100)
 
     def seek_at_entry(frame, event, argument):
         if event == "call" and frame.f_code.co_name == method:
@@ -123,10 +123,10 @@ def test_seek_and_read_of_a_native_caller_are_atomic(filesystem, name, method):
     "read_record",
     [lambda file: file.read(300), lambda file: file.readline(), lambda file: read_into_bytes(file, 5000)],
 )
-def test_reads_are_atomic_without_the_gil(name, monkeypatch, read_record):
+def test_reads_are_atomic_without_the_gil(label, monkeypatch, read_record):
     """Without the GIL another thread can run anywhere, so here one starts a read at each line of a read."""
     monkeypatch.setattr("pinch.worker.ipc.arena.IS_FREE_THREADED", True, raising=False)
-    file, futures = pinch.open(name).open("large.bin"), []
+    file, futures = pinch.open(label).open("large.bin"), []
     file.seek(0)
     progress = queue.SimpleQueue()  # One item for each other read, once it has ended or is blocked.
     is_blocked = threading.local()
@@ -189,9 +189,9 @@ def raise_without_arguments(signal_number, frame):
 
 @pytest.mark.parametrize("handler", [raise_timeout, raise_broken_pipe, raise_without_arguments])
 @pytest.mark.parametrize("is_connected", [True, False])
-def test_error_of_a_signal_handler_reaches_the_caller(name, handler, is_connected):
+def test_error_of_a_signal_handler_reaches_the_caller(label, handler, is_connected):
     """The signal arrives after the first C call of a read, then after the second, and so on."""
-    dataset = pinch.open(name)
+    dataset = pinch.open(label)
     file = dataset.open("large.bin")
     signal.signal(signal.SIGUSR1, handler)
 
@@ -220,8 +220,8 @@ def test_error_of_a_signal_handler_reaches_the_caller(name, handler, is_connecte
     assert call_count > 5
 
 
-def test_closed_file_does_not_serve_its_buffer(name):
-    with pinch.open(name).open("lines.bin") as file:
+def test_closed_file_does_not_serve_its_buffer(label):
+    with pinch.open(label).open("lines.bin") as file:
         file.readline()
     with pytest.raises(ValueError):
         file.read(1)
@@ -229,30 +229,35 @@ def test_closed_file_does_not_serve_its_buffer(name):
         file.readline()
 
 
-def test_ranges_equal_those_of_the_local_file_system(filesystem, name, source):
+def test_ranges_equal_those_of_the_local_file_system(filesystem, label, source):
     """There are more of them than one batch of hints, and they exceed the cache budget."""
     starts = [*(index * 7_919_001 % 30_000_000 for index in range(2500)), None, -5, 40_000_000]
     ends = [*(start + 100 for start in starts[:2500]), 6_000_000, None, 40_000_010]
     expected = fsspec.filesystem("file").cat_ranges([f"{source}/large.bin"] * len(starts), starts, ends)
-    assert filesystem.cat_ranges([f"{name}/large.bin"] * len(starts), starts, ends) == expected
+    assert filesystem.cat_ranges([f"{label}/large.bin"] * len(starts), starts, ends) == expected
 
 
-def test_absent_paths_follow_on_error(filesystem, name):
-    paths = [f"{name}/absent", f"{name}/power1/0.0"]
+def test_absent_paths_follow_on_error(filesystem, label):
+    paths = [f"{label}/absent", f"{label}/power1/0.0"]
     for results in (filesystem.cat_ranges(paths, 0, 5), filesystem.cat(paths, on_error="return").values()):
         error, data = results
         assert isinstance(error, FileNotFoundError) and data == b"plain"
     assert filesystem.cat(paths, on_error="omit") == {paths[1]: b"plain"}
-    for path in (paths, paths[0], f"{name}/absent*"):
+    for path in (paths, paths[0], f"{label}/absent*"):
         with pytest.raises(FileNotFoundError):
             filesystem.cat(path)
 
 
-def test_existing_path_is_no_pattern(filesystem, name):
-    assert filesystem.cat(f"pinch://{name}/power[1]/0.0") == b"bracketed"
-    mapper = filesystem.get_mapper(f"{name}/power[1]")
+def test_existing_path_is_no_pattern(filesystem, label):
+    assert filesystem.cat(f"pinch://{label}/power[1]/0.0") == b"bracketed"
+    mapper = filesystem.get_mapper(f"{label}/power[1]")
     assert mapper.getitems(["0.0", "0.1"], "omit") == {"0.0": b"bracketed"}
-    assert filesystem.cat(f"{name}/power?/*") == {f"{name}/power1/0.0": b"plain"}
+    assert filesystem.cat(f"{label}/power?/*") == {f"{label}/power1/0.0": b"plain"}
+
+
+def test_block_cache_is_refused(label):
+    with pytest.raises(AttributeError, match="blockcache:: cannot read"):
+        fsspec.open(f"blockcache::pinch://{label}/lines.bin").open()
 
 
 def test_url_needs_a_dataset(filesystem):
@@ -260,18 +265,21 @@ def test_url_needs_a_dataset(filesystem):
         filesystem.ls("pinch://")
 
 
-def test_writes_are_refused(filesystem, name):
-    path = f"{name}/lines.bin"
+def test_writes_are_refused(filesystem, label):
+    path = f"{label}/lines.bin"
     for write in (filesystem.rm, filesystem.touch, filesystem.mkdir, lambda path: filesystem.pipe(path, b"")):
         with pytest.raises(OSError, match="Read-only"):
             write(path)
 
 
-def test_pickled_file_system_keeps_the_version_in_another_run(filesystem, name, tmp_path, monkeypatch):
-    mapper = filesystem.get_mapper(name)
+def test_pickled_file_system_keeps_the_version_in_another_run(filesystem, label, tmp_path, monkeypatch):
+    mapper = filesystem.get_mapper(label)
     assert mapper["power1/0.0"] == b"plain"
     publish_directory(
-        load_client_config(), write_tree(tmp_path, {"power1/0.0": b"changed"}), name, allows_removal=True
+        load_client_config(),
+        write_tree(tmp_path, {"power1/0.0": b"changed"}),
+        label.partition("@")[0],
+        allows_removal=True,
     )
     for variable in ("PINCH_AGENT", "PINCH_VERSION"):
         monkeypatch.delenv(variable)

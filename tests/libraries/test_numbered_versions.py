@@ -1,0 +1,312 @@
+"""A URL, a handle or a pickle reads the same version in any process. A bare name does not travel."""
+
+import json
+import pickle
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from tests.libraries.launching import create_analysis_command, run_command
+from tests.support.cluster import PINCH_COMMAND, run_pinch
+from tests.support.runs import Analysis, run_script, write_script
+from tests.support.waiting import TIMEOUT_SECONDS
+
+TRANSPORTS = ["same process", "fork", "spawn", "local dask", "standing dask"]
+TRANSPORTS += ["program", "separate run", "forwarded pickle"]
+READ_REFERENCES = """
+    import sys, pinch
+    for reference in sys.argv[1:]:
+        try:
+            print(pinch.open(reference or None).open("value").read().decode())
+        except pinch.UsageError as error:
+            print("pinned" if "has pinned" in str(error) else "refused")
+"""
+PRINT_ENVIRONMENT = "import json, os; print(json.dumps(dict(os.environ)), flush=True)"
+# Like a batch system's daemon, the job's parent has none of the submitter's variables.
+QUEUE = "import json, subprocess, sys; exit(subprocess.call(sys.argv[2:], env=json.loads(sys.argv[1])))"
+PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+
+
+@pytest.fixture(scope="module")
+def sources(tmp_path_factory):
+    from tests.libraries.version_readers import write_version
+
+    return [write_version(tmp_path_factory.mktemp("source"), value) for value in (1, 2)]
+
+
+def publish_first_version(cluster):
+    name = cluster.publish_files({"value": b"1", "data.bin": bytes(1_000_000)}).dataset_name
+    cluster.run_pinch("tag", f"{name}@1", "stable")
+    return name
+
+
+def publish_second_version(cluster, name):
+    cluster.publish_files({"value": b"2", "data.bin": bytes(1_000_000)}, name)
+    cluster.run_pinch("tag", "--force", f"{name}@2", "stable")
+
+
+def run_job(environment, code, directory, *arguments):
+    command = [sys.executable, write_script(directory, code), *arguments]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+
+@pytest.mark.pinned
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_number_reads_its_version_and_a_name_is_refused(cluster, sources, tmp_path, transport):
+    from tests.libraries.version_readers import LIBRARIES
+
+    name = cluster.publish_directory(sources[0]).dataset_name
+    command = create_analysis_command("send_version", name, sources[1], transport)
+    outcomes = json.loads(run_command(cluster, command, tmp_path).stdout)
+    assert outcomes == {library: [1, 1, "refused", "refused"] for library in LIBRARIES}
+    assert cluster.run_pinch("cat", f"{name}@latest/value").stdout == "2"
+
+
+@pytest.mark.pinned
+def test_dask_keys_differ_between_versions(cluster, sources, tmp_path):
+    """A scheduler reuses the result of a key that it knows, whichever client has sent it."""
+    code = """
+        import sys, dask, dask.array, dask.bag, dask.dataframe, fsspec, pinch, xarray
+
+        url, dataset = f"pinch://{sys.argv[1]}", pinch.open(sys.argv[1])
+        for collection in (
+            xarray.open_zarr(f"{url}/data.zarr").value.data,
+            xarray.open_zarr(dataset.get_store("data.zarr")).value.data,
+            xarray.open_dataset(f"{url}/data.zarr", engine="zarr", chunks={}).value.data,
+            xarray.open_dataset(dataset.open("data.nc"), chunks={}).value.data,
+            dask.array.from_zarr(f"{url}/data.zarr/value"),
+            dask.dataframe.read_parquet(f"{url}/table.parquet"),
+            dask.bag.read_text(f"{url}/value"),
+            dask.delayed(len, pure=True)(fsspec.get_mapper(url)),
+            dask.delayed(repr, pure=True)(dataset),
+        ):
+            print(collection.__dask_keys__())
+    """
+    name = cluster.publish_directory(sources[0]).dataset_name
+    cluster.publish_directory(sources[1], name)
+    first, second = (run_script(cluster, code, tmp_path, f"{name}@{number}") for number in (1, 2))
+    keys = (first.stdout + second.stdout).splitlines()
+    assert len(set(keys)) == len(keys) == 18, first.stderr
+
+
+def test_no_query_takes_a_name_for_an_absent_path(cluster, tmp_path):
+    code = """
+        import sys, fsspec, pinch, pytest
+
+        filesystem = fsspec.filesystem("pinch")
+        assert filesystem.exists(f"{sys.argv[1]}@1/value")
+        for suffix in ("", "@latest", "@stable"):
+            for method in "exists lexists isfile isdir info ls find glob du cat open".split():
+                with pytest.raises(pinch.UsageError, match=f"write pinch://{sys.argv[1]}@NUMBER/value"):
+                    getattr(filesystem, method)(f"{sys.argv[1]}{suffix}/value")
+    """
+    name = publish_first_version(cluster)
+    result = run_script(cluster, code, tmp_path, name)
+    assert result.returncode == 0, result.stderr
+    Analysis(cluster, name, code, tmp_path, ["--no-mount"], [name]).finish()
+
+
+def test_names_are_refused_without_a_launcher(cluster, tmp_path):
+    name = publish_first_version(cluster)
+    references = [name, f"{name}@stable", f"{name}@latest", "", f"{name}@1", name, f"{name}@2"]
+    result = run_script(cluster, READ_REFERENCES, tmp_path, *references)
+    assert result.stdout.split() == [*["refused"] * 4, "1", "refused", "pinned"], result.stderr
+
+
+def test_names_mean_the_versions_of_the_run(cluster, tmp_path):
+    name, other_name = publish_first_version(cluster), publish_first_version(cluster)
+    code = """
+        import subprocess, sys, pinch, pytest
+
+        name, other_name = sys.argv[1:]
+        print(pinch.resolve(other_name), flush=True)
+        input()
+        for reference in (name, f"{name}@stable", f"{name}@latest", f"{name}@1"):
+            assert pinch.resolve(reference) == pinch.open(reference).version == pinch.open().version
+        for function in (pinch.resolve, pinch.open):
+            for reference in (f"{name}@2", f"{other_name}@stable"):
+                pytest.raises(pinch.UsageError, function, reference).match("has pinned")
+        code = "import pinch, sys; print(*(pinch.open(name).get_url('value') for name in sys.argv[1:]))"
+        subprocess.run([sys.executable, "-c", code, name, other_name], check=True)
+    """
+    analysis = Analysis(cluster, f"{name}@stable", code, tmp_path, ["--no-mount"], [name, other_name])
+    assert analysis.process.stdout.readline() == f"{other_name}@1\n"
+    for item in (name, other_name):
+        publish_second_version(cluster, item)
+    assert analysis.finish(0, "\n").stdout == f"pinch://{name}@1/value pinch://{other_name}@1/value\n"
+
+
+def test_resolve_without_a_launcher_opens_nothing(cluster, tmp_path):
+    code = """
+        import asyncio, os, sys, pinch, pytest
+
+        async def resolve_references():  # A notebook's cell runs in an event loop too.
+            return [pinch.resolve(sys.argv[1] + suffix) for suffix in ("", "@latest", "@old", "@1")]
+
+        print(*asyncio.run(resolve_references()))
+        for suffix in ("-absent", "@3", "@absent"):
+            pytest.raises(pinch.NotFoundError, pinch.resolve, sys.argv[1] + suffix)
+        assert "PINCH_AGENT" not in os.environ
+        pinch.open(sys.argv[1] + "@1")
+        print(*asyncio.run(resolve_references()))
+    """
+    name = publish_first_version(cluster)
+    publish_second_version(cluster, name)
+    cluster.run_pinch("tag", f"{name}@1", "old")
+    result = run_script(cluster, code, tmp_path, name)
+    assert result.stdout.replace(f"{name}@", "") == "2 2 1 1\n1 2 1 1\n", result.stderr
+
+
+def test_run_of_another_version_refuses_a_pickle_at_its_first_use(cluster, tmp_path):
+    name = publish_first_version(cluster)
+    code = """
+        import pickle, sys, fsspec, pinch
+        dataset = pinch.open(sys.argv[1])
+        print(pickle.dumps([dataset, dataset.open("value"), fsspec.get_mapper(dataset.get_url())]).hex())
+    """
+    pickled = run_script(cluster, code, tmp_path, f"{name}@1").stdout
+    publish_second_version(cluster, name)
+    code = """
+        import pickle, sys, fsspec, pinch, pytest
+
+        own_mapper = fsspec.get_mapper(f"pinch://{sys.argv[1]}")
+        assert own_mapper["value"] == b"2"
+        dataset, file, mapper = pickle.loads(bytes.fromhex(sys.argv[2]))
+        for read in (dataset.listdir, file.read, lambda: mapper["value"]):
+            pytest.raises(pinch.UsageError, read).match("has pinned")
+        assert own_mapper["value"] == b"2"
+    """
+    result = run_script(cluster, code, tmp_path, f"{name}@2", pickled)
+    assert result.returncode == 0, result.stderr
+
+
+def test_pickle_is_saved_again_without_the_cluster(cluster, create_cluster, tmp_path):
+    """It still reads its version afterwards, and no version of that number in another cluster."""
+    name, other_cluster = publish_first_version(cluster), create_cluster(2)
+    other_cluster.publish_files({"value": b"other"}, name)
+    code = "import pickle, sys, pinch; print(pickle.dumps(pinch.open(sys.argv[1]).open('value')).hex())"
+    pickled = run_script(cluster, code, tmp_path, f"{name}@1").stdout
+    pickled = pickle.dumps(pickle.loads(bytes.fromhex(pickled))).hex()  # This process has no $PINCH_CONFIG.
+    code = "import pickle, sys; print(pickle.loads(bytes.fromhex(sys.argv[1])).read())"
+    assert run_script(cluster, code, tmp_path, pickled).stdout == "b'1'\n"
+    result = run_script(other_cluster, code, tmp_path, pickled)
+    assert result.stdout == "" and "has the manifest digest" in result.stderr
+
+
+def test_submitted_job_reads_the_versions_that_its_launcher_has_resolved(cluster, tmp_path):
+    """The run has ended. Only its agent knew the version of the third dataset, so that name is refused."""
+    names = [publish_first_version(cluster) for _ in range(3)]
+    references = [f"{name}@stable" for name in names[:2]]
+    code = f"import pinch; pinch.open({names[2]!r}); {PRINT_ENVIRONMENT}"
+    output = Analysis(cluster, references[0], code, tmp_path, ["--with", references[1]]).finish().stdout
+    environment = json.loads(output) | dict.fromkeys(("TMPDIR", "PINCH_CACHE_DIR"), str(tmp_path))
+    for name in names:
+        publish_second_version(cluster, name)
+    result = run_job(environment, READ_REFERENCES, tmp_path, *references, "", *names)
+    assert result.stdout.split() == [*"11111", "refused"], result.stderr
+    results = [run_pinch("cat", f"{item}/value", environment=environment, check=False) for item in names]
+    assert [(result.returncode, result.stdout) for result in results] == [(0, "1"), (0, "1"), (2, "")]
+    code = f"import pinch; pinch.resolve('{names[0]}@2')"
+    assert "has pinned" in run_job(environment, code, tmp_path).stderr
+    code = """
+        import contextlib, pinch
+        with contextlib.suppress(BaseException):
+            pinch.open(max_fetch="100kB", stall_timeout=0.1).open("data.bin").read()
+    """
+    assert run_job(environment, code, tmp_path).returncode == 69
+    del environment["PINCH_AGENT"], environment["PINCH_VERSION"]
+    assert run_job(environment, READ_REFERENCES, tmp_path, *names).stdout.split() == ["refused"] * 3
+
+
+@pytest.mark.parametrize("has_launcher", [True, False])
+@pytest.mark.parametrize(("submitter_job_id", "job_id"), [("", ""), ("7", "8"), ("7", "7")])
+def test_job_on_the_same_machine_outlives_its_submitter(
+    cluster, tmp_path, has_launcher, submitter_job_id, job_id
+):
+    """A step of the submitter's own batch job, as under srun, shares its agent instead."""
+    name = publish_first_version(cluster)
+    launcher = [*PINCH_COMMAND, "run", name, "--no-mount", "--"] * has_launcher
+    code = f"import pinch; pinch.open('{name}@1'); {PRINT_ENVIRONMENT}; input()"
+    environment = cluster.environment | {"SLURM_JOB_ID": submitter_job_id}
+    with subprocess.Popen([*launcher, sys.executable, "-c", code], env=environment, **PIPES) as submitter:
+        variables = json.loads(submitter.stdout.readline()) | {"SLURM_JOB_ID": job_id}
+        publish_second_version(cluster, name)
+        code = """
+            import os, sys, pinch
+            dataset = pinch.open(sys.argv[1])
+            print(os.environ["PINCH_AGENT"], flush=True)
+            if input():
+                print(dataset.open("value").read())
+        """
+        command = [sys.executable, write_script(tmp_path, code), name if has_launcher else f"{name}@1"]
+        with subprocess.Popen([sys.executable, "-c", QUEUE, json.dumps(variables), *command], **PIPES) as job:
+            shares_agent = job.stdout.readline().strip() == variables["PINCH_AGENT"]
+            assert shares_agent == (job_id == "7")
+            if shares_agent:
+                job.communicate("\n", TIMEOUT_SECONDS)
+            submitter.communicate("\n", TIMEOUT_SECONDS)
+            if not shares_agent:
+                assert job.communicate("read\n", TIMEOUT_SECONDS)[0] == "b'1'\n"
+    assert (submitter.returncode, job.returncode) == (0, 0)
+
+
+def test_step_that_outlives_its_launcher_cannot_swallow_a_failure(cluster, tmp_path):
+    name, environment = publish_first_version(cluster), cluster.environment | {"SLURM_JOB_ID": "7"}
+    launcher = [
+        *PINCH_COMMAND,
+        "run",
+        name,
+        "--no-mount",
+        sys.executable,
+        "-c",
+        f"{PRINT_ENVIRONMENT}; input()",
+    ]
+    code = """
+        import contextlib, pinch
+        dataset = pinch.open()
+        print(flush=True)
+        input()
+        with contextlib.suppress(BaseException):
+            dataset.open("data.bin").read()
+    """
+    with subprocess.Popen(launcher, env=environment, **PIPES) as run:
+        command = [
+            sys.executable,
+            "-c",
+            QUEUE,
+            run.stdout.readline(),
+            sys.executable,
+            write_script(tmp_path, code),
+        ]
+        with subprocess.Popen(command, **PIPES) as step:
+            assert step.stdout.readline() == "\n"
+            run.communicate("\n", TIMEOUT_SECONDS)
+            step.communicate("\n", TIMEOUT_SECONDS)
+    assert (run.returncode, step.returncode) == (0, 69)
+
+
+def test_child_with_the_configuration_of_another_cluster_is_refused(cluster, create_cluster, tmp_path):
+    """A relative $PINCH_CONFIG is resolved in each process."""
+    name, other_cluster = publish_first_version(cluster), create_cluster(2)
+    other_cluster.publish_files({"value": b"other"}, name)
+    for directory, item in {"own": cluster, "other": other_cluster}.items():
+        (tmp_path / directory).mkdir()
+        shutil.copy(item.config_file, tmp_path / directory / "client.toml")
+    code = """
+        import os, subprocess, sys, pinch
+        os.chdir(sys.argv[2])
+        os.environ["PINCH_CONFIG"] = "client.toml"
+        pinch.open(sys.argv[1])
+        code = f"import pinch; print(pinch.open({sys.argv[1]!r}).open('value').read())"
+        command = [sys.executable, "-c", code]
+        for directory in (".", "..", "../other"):
+            subprocess.run(command, cwd=directory)
+        for path in sys.argv[3:]:
+            subprocess.run(command, env=os.environ | {"PINCH_CONFIG": path})
+    """
+    paths = [tmp_path / "own", cluster.config_file, other_cluster.config_file]
+    result = run_script(cluster, code, tmp_path, f"{name}@1", *paths)
+    assert (result.stdout, result.stderr.count("NotFoundError: ")) == ("b'1'\n" * 3, 2), result.stderr
+    assert "in another cluster" in result.stderr
