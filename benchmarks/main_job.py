@@ -13,13 +13,14 @@ from pathlib import Path
 
 from benchmarks.emulated_link import PROFILES
 from benchmarks.main_job_report import print_main_job_report
+from benchmarks.mix import Kind, select_runs
 from benchmarks.options import DEFAULT_DIRECTORY, MIXES, parse_options, parse_path
 from benchmarks.results import Results
 from benchmarks.run import exit_on_termination, has_failure, measure_mix
 
 SUITES = ("day", "idioms", "real")
 SHORT_SCALES = {"day": 0.25, "real": 0.125}
-SHORT_RUNS = {"idioms": [run.name for run in MIXES["idioms"].runs[1::2]]}
+SHORT_RUNS = {"idioms": MIXES["idioms"].runs[1::2], "real": select_runs([Kind.FIRST], MIXES["real"].runs)}
 SHORT_OPTIONS = ["--storage-nodes", "8", "--timeout", "90"]
 FULL_OPTIONS = ["--storage-nodes", "16", "--timeout", "900"]
 # Otherwise the first local run to import one would read it from disk.
@@ -35,7 +36,7 @@ def build_parser() -> argparse.ArgumentParser:
     )
     add = parser.add_argument
     add("--suites", nargs="+", choices=MIXES, default=SUITES, metavar="MIX", help="default: day idioms real")
-    add("--short", action="store_true", help="smaller datasets, 8 storage nodes, and every second idiom")
+    add("--short", action="store_true", help="smaller datasets, fewer runs and 8 storage nodes")
     add("--runs", nargs="+", metavar="NAME", help="analyses, kinds or full run names; default: all")
     add("--scale", type=float, help="of the day's mix and the real worker's; default: 1, less with --short")
     add("--seed", type=int, help="of the datasets; default: each suite's own")
@@ -50,11 +51,8 @@ def build_parser() -> argparse.ArgumentParser:
 def select_run_names(suite: str, options: argparse.Namespace) -> list[str]:
     if options.runs:
         return [run.name for run in MIXES[suite].runs if run.matches_any(options.runs)]
-    return (
-        SHORT_RUNS[suite]
-        if options.short and suite in SHORT_RUNS
-        else [run.name for run in MIXES[suite].runs]
-    )
+    short_runs = SHORT_RUNS.get(suite) if options.short else None
+    return [run.name for run in short_runs or MIXES[suite].runs]
 
 
 def measure_suite(suite: str, options: argparse.Namespace, other_arguments: list[str]) -> Results:

@@ -1,7 +1,6 @@
 """Measures runs from outside. Each worker is a process of the harness that executes one run at a time."""
 
 import contextlib
-import ctypes
 import json
 import multiprocessing
 import os
@@ -17,7 +16,7 @@ from pathlib import Path
 
 from benchmarks.cgroup import create_memory_cgroup
 from benchmarks.mix import build_environment
-from pinch.worker.run.analysis import PR_SET_CHILD_SUBREAPER
+from pinch.common.system.linux import become_subreaper
 
 PINCH_COMMAND = [sys.executable, "-m", "pinch"]
 REPORT_KEYS = (
@@ -51,7 +50,7 @@ def run_workers(functions):
 
 def measure_command(command, timeout_seconds, memory_bytes):
     """Execute command in a new memory cgroup. The calling process must have no other children."""
-    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))  # Orphans count in RUSAGE_CHILDREN.
+    become_subreaper()  # Orphans count in RUSAGE_CHILDREN.
     before = resource.getrusage(resource.RUSAGE_CHILDREN)
     with tempfile.TemporaryFile("w+") as stdout, tempfile.TemporaryFile("w+") as stderr:
         with create_memory_cgroup(memory_bytes) as cgroup:

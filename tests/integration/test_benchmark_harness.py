@@ -141,7 +141,9 @@ def test_main_job_ends_with_the_account_and_the_totals(data_directory, tmp_path)
     shutil.rmtree(tmp_path / "real-scale-0-seed-1")
     totals_pattern = r"total slowdown: day [0-9.]+, real [0-9.]+; geometric mean [0-9.]+; 0 failed"
     assert re.fullmatch(totals_pattern, output.splitlines()[-1])
-    assert re.search(r"^slowdown +day +real$.*^ unpredicted .*^ agent ", output[-2000:], re.M | re.S)
+    assert re.search(
+        r"^slowdown +day +real$.*^ launch .*^ unpredicted .*^ mount ", output[-2000:], re.M | re.S
+    )
     local, mounted = load_results(tmp_path / "real.json").measurements
     assert mounted.digest == local.digest and mounted.report["bytes_fetched"] > 0
     assert mounted.cpu_seconds > mounted.report["cpu_seconds"]["agent"] > 0

@@ -68,7 +68,9 @@ def test_runs_are_listed_and_reported_without_a_flag(
     stalls = launched["stalls"]
     assert stalls["unpredicted"]["wait_count"] == 128
     assert sum(stall["seconds"] for stall in stalls.values()) == pytest.approx(launched["stall_seconds"])
-    assert launched["cpu_seconds"]["agent"] > 0
+    assert launched["cpu_seconds"]["agent"] > 0 and launched["cpu_seconds"]["launcher"] > 0
+    parts = [launched[f"{name}_seconds"] for name in ("launch", "stall", "exit")]
+    assert min(parts) > 0 and sum(parts) < launched["wall_seconds"]
     for text in (shown, page):
         assert "No predictor had named the block: 128 waits, median" in text
 
