@@ -142,6 +142,11 @@ def test_save_without_a_path_prints_the_command(cluster, version, tmp_path, opti
     }
 
 
+def test_replaced_directory_is_suggested_whole(cluster, version, tmp_path):
+    directory = run_successfully(cluster, version, tmp_path / "output", "rm -r sub-0; put 1 sub-0/a sub-0/b")
+    assert_refused(cluster, f"{version.dataset_name} sub-0\n", directory, version.dataset_name)
+
+
 def test_change_outside_every_path_prints_the_command(cluster, version, tmp_path):
     directory = run_successfully(cluster, version, tmp_path / "output", "put 1 result $(seq -f sub-1/%g 30)")
     message = assert_refused(

@@ -107,11 +107,11 @@ class Task(NamedTuple):
     exit_status: int
 
 
-def predict_save(origin, view, latest, step, paths):
-    """Return the next version's tree, or a part of the error."""
+def predict_save(origin, view, latest, step, paths, root_depth=0):
+    """Return the next version's tree, or a part of the error. Exclusions apply below `root_depth` names."""
 
     def is_excluded(path):
-        return any(fnmatch.fnmatchcase(name, step.exclusion) for name in path.split("/"))
+        return any(fnmatch.fnmatchcase(name, step.exclusion) for name in path.split("/")[root_depth:])
 
     def is_named(path):
         return any(
@@ -198,7 +198,7 @@ class SaveModel:
             if not stat.S_ISDIR(view.get(parent, (0,))[0]):
                 origin.pop(parent, None)
                 view[parent] = DIRECTORY
-        return predict_save(origin, view, latest, step, [root])
+        return predict_save(origin, view, latest, step, [root], root.count("/") + 1)
 
     def save_task(self, step):
         task = self.tasks[step.task]

@@ -121,7 +121,10 @@ def command(
         except OutsideChangesError as error:
             outside_paths, problem = error.paths, f"{error}: name or exclude each"
         if not patterns:
-            problem = "name each PATH that is to become exactly what the run has left there"
+            problem = (
+                "name each PATH that is to become exactly what the run has left there. "
+                "If a directory is one result, such as an array, name it rather than its files"
+            )
         if problem:
             arguments = [*paths, *suggest_paths(outside_paths)]
             raise UsageError(f"{reason}{problem}. Run: {suggest(selector, paths=arguments, into=None)}")

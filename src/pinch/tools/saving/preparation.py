@@ -15,6 +15,7 @@ from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.virtual_datasets import check_virtual_datasets
 from pinch.tools.saving.plan import SavePlan, create_missing_origin_error
+from pinch.tools.saving.replacement import list_parents
 from pinch.tools.saving.run_directory import RunDirectory
 from pinch.tools.saving.run_view import (
     RunView,
@@ -78,7 +79,7 @@ async def prepare_save(
                 raise create_missing_origin_error(directory.run)
             view = await compute_output_view(run_tree, directory.files, directory.state.changes, selection)
             if paths := await list_outside_changes(view, run_tree, selection):
-                raise OutsideChangesError(list_roots(paths))
+                raise OutsideChangesError(list_roots({*paths, *(list_parents(paths) & view.replaced_roots)}))
             if origin is None:
                 await _refuse_inherited_paths(source, view, run_tree, name)
         plan = SavePlan(source, view, origin is not None, replaces)

@@ -22,6 +22,7 @@ class RunView(NamedTuple):
 
     files: dict[bytes, FileState | None]  # What the run has written, and None for what it has deleted.
     changed_paths: set[bytes]  # Those that differ from the run's version.
+    replaced_roots: set[bytes]  # What the run has removed or rewritten as a whole.
 
 
 async def compute_results_view(
@@ -34,7 +35,7 @@ async def compute_results_view(
     files[directory] = FileState(DIRECTORY_MODE, compute_file_digest([]))
     for path, file in recorded_files.items():
         files[join_path(directory, path)] = FileState(file.mode, file.digest)
-    return RunView(files, set(files))
+    return RunView(files, set(files), {directory})
 
 
 async def compute_output_view(
@@ -62,9 +63,8 @@ async def compute_output_view(
         if not stat.S_ISDIR(change.mode) or change.source != change.path or path in hidden_paths:
             raise UsageError(_describe_unsupported_change(path, change))
         files[path] = old_states[path]._replace(mode=change.mode)
-    return RunView(
-        files, {path for path, state in files.items() if not state or state != old_states.get(path)}
-    )
+    changed_paths = {path for path, state in files.items() if not state or state != old_states.get(path)}
+    return RunView(files, changed_paths, hidden_roots)
 
 
 def _describe_unsupported_change(path: bytes, change: Change) -> str:
