@@ -87,6 +87,17 @@ def check_output_directory(directory):
             cluster.run_pinch("output", "adopt", directory / "output")
             result = cluster.run_pinch(*arguments, check=False)
         assert result.returncode == 0, result.stderr
+        check_save(cluster, directory)
+
+
+def check_save(cluster, directory):
+    """Everything but the patched and renamed files is saved. See create_output_fixture.py."""
+    kept_paths = ["a/patched", "a/appended", "a/truncated", "a/private", "a/renamed", "moved", "b", "c"]
+    expected = cluster.read_files("study@1") | {"a/rewritten": b"new\n", "new/file": b"1\n"}
+    del expected["a/deleted"]
+    exclusions = [f"--exclude=./{path}" for path in [*kept_paths, "new/link"]]
+    cluster.run_pinch("save", directory / "output", "study", ".", "--replace", *exclusions)
+    assert cluster.read_files("study@2") == expected
 
 
 def check_tokens(cluster, reference, digest):
