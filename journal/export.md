@@ -1,5 +1,7 @@
 # An export over another version
 
+Superseded by [exact exports](exact-exports.md), apart from the three phases and the locks.
+
 ## Problem
 
 `export --overwrite` of version 2 over a copy of version 1 kept a Zarr chunk that version 2 had removed, so the copy's sum

@@ -143,7 +143,9 @@ def test_export_of_one_file_changes_no_other_path(cluster, name, copy):
     assert (read_files(copy), (copy / "a").stat().st_mode) == (before | {"a/changed": b"new"}, mode)
 
 
-@pytest.mark.parametrize("kind", ["git repository", "output directory", "cluster's directory", "in use"])
+@pytest.mark.parametrize(
+    "kind", ["git repository", "output directory", "results directory", "cluster's directory", "in use"]
+)
 def test_delete_refuses_to_remove_state(cluster, name, copy, kind):
     directory = write_tree(copy / "a/state", {"file": b"mine"})
     with contextlib.ExitStack() as stack:
@@ -152,6 +154,9 @@ def test_delete_refuses_to_remove_state(cluster, name, copy, kind):
         elif kind == "output directory":
             script = "echo > $PINCH_DATA/result"
             cluster.run_pinch("run", name, "--output-directory", directory / "run", "--", "sh", "-c", script)
+        elif kind == "results directory":
+            script = "echo > $PINCH_RESULTS/result"
+            cluster.run_pinch("run", name, "--results-directory", directory / "run", "--", "sh", "-c", script)
         elif kind == "cluster's directory":
             options = [f"--metadata=127.0.0.1:{port}" for port in (10, 20, 30)]
             cluster.run_pinch("cluster", "create", directory / "cluster", *options)

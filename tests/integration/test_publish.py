@@ -277,25 +277,13 @@ def test_write_through_mapping_without_descriptor_is_refused_on_overlayfs(cluste
         library.munmap(ctypes.c_void_p(address), ctypes.c_size_t(4096))
 
 
-@pytest.mark.parametrize(
-    "parent",
-    [
-        "/var/tmp",
-        pytest.param(
-            "/dev/shm",
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="tmpfs has no writeback"
-            ),
-        ),
-    ],
-)
-def test_write_through_mapping_that_is_undone_is_refused(cluster, parent):
+def test_write_through_mapping_that_is_undone_is_refused(cluster):
     def change_and_undo():
         mapping[0] = 2
         mapping[0] = 1
 
     with (
-        tempfile.TemporaryDirectory(dir=parent) as directory,
+        tempfile.TemporaryDirectory(dir="/var/tmp") as directory,
         map_file(write_tree(Path(directory), {"data": bytes(10000)}) / "data") as mapping,
     ):
         mapping[0] = 1

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from pinch.common.errors import UsageError
+from pinch.model.digest import CHUNK_BYTES
 from tests.integration.test_publish import map_file
 from tests.support.trees import write_tree
 
@@ -33,6 +34,31 @@ def test_active_writer_is_detected_although_both_passes_read_the_same(cluster, s
         monkeypatch.setattr(os, "pread", read_and_write)
         with pytest.raises(UsageError, match="/data: it changed during the publish"):
             cluster.publish_directory(source, process_count=1, report_progress=undo_write)
+
+
+def test_writer_in_step_with_the_reads_tears_a_local_copy_as_it_tears_a_version(cluster, source, monkeypatch):
+    """The file always has a nonzero byte in one of its two chunks, but never in the one that is read."""
+    path, read_range, file_size = source / "data", os.pread, 2 * CHUNK_BYTES
+    path.write_bytes(bytes(file_size))
+
+    def write_and_read(descriptor, size, offset):
+        if size == CHUNK_BYTES:
+            mapping[CHUNK_BYTES - offset] = 1
+            mapping[offset] = 0
+        return read_range(descriptor, size, offset)
+
+    def copy_file():
+        with path.open("rb") as file:
+            return b"".join(os.pread(file.fileno(), CHUNK_BYTES, offset) for offset in (0, CHUNK_BYTES))
+
+    with map_file(path) as mapping, monkeypatch.context() as patches:
+        mapping[0], mapping[CHUNK_BYTES] = 1, 0  # Only the first write to a page may change the ctime.
+        patches.setattr(os, "pread", write_and_read)
+        ctime_ns = path.stat().st_ctime_ns
+        assert copy_file() == copy_file() == bytes(file_size) != path.read_bytes()
+        assert path.stat().st_ctime_ns == ctime_ns
+        label = cluster.publish_directory(source, process_count=1).label
+    assert cluster.read_files(label) == {"data": bytes(file_size)}
 
 
 @pytest.mark.parametrize("mtime_seconds", [-11_644_473_600, 10**11])

@@ -290,3 +290,11 @@ def test_collection_pages_through_inventories(create_cluster, monkeypatch):
     assert result.errors == []
     stored = {path.name for path in cluster.find_chunk_files(new.dataset_id)["storage-0"]}
     assert stored == {chunk.digest.hex() for chunk in list_chunks(cluster, new)}
+
+
+def test_published_results_directory_equals_its_version(cluster, tmp_path):
+    """The run's record in it is not published."""
+    label, results = cluster.publish_files({"a": b"1"}).label, tmp_path / "results"
+    cluster.run_pinch("run", label, "--results-directory", results, "sh", "-c", "echo > $PINCH_RESULTS/b")
+    result = cluster.run_pinch("verify", cluster.publish_directory(results).label, results)
+    assert ".pinch-results.json" in result.stderr

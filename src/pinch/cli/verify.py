@@ -35,6 +35,7 @@ from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, OutputError, list_partial_paths
 from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.path_filter import is_git_repository
+from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 
 
 class Outcome(NamedTuple):
@@ -92,6 +93,8 @@ async def print_differences(
     def is_disposable_state(path: bytes) -> bool:
         """An output directory's state may have the only copy of a patch."""
         parent, name = os.path.split(selection.directory.get_local_path(path))
+        if os.fsdecode(name) == RESULTS_RECORD_NAME:
+            return True
         with contextlib.suppress(OutputError):
             return name == OVERLAY_NAME and not list_partial_paths(parent)
         return False

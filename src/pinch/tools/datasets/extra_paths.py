@@ -17,6 +17,7 @@ from pinch.tools.publisher.bookkeeping import (
 )
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.path_filter import is_git_repository
+from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 
 
 def list_mount_points(directory: bytes) -> set[bytes]:
@@ -75,6 +76,8 @@ def _describe_state(local_path: bytes) -> tuple[bytes, str] | None:
         return local_path, "a git repository"
     if name == OVERLAY_NAME:
         return parent, "a run's output directory"
+    if os.fsdecode(name) == RESULTS_RECORD_NAME:
+        return parent, "a run's results directory"
     if name in CLUSTER_SIGNATURES and find_cluster_problem(parent, name):
         return parent, CLUSTER_SIGNATURES[name][1]
     return None
