@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +11,7 @@ import pytest
 
 from pinch.common.errors import UsageError
 from pinch.tools.publisher import publish
-from tests.support.cluster import create_dataset_name
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.trees import write_tree
 from tests.support.wire import call_metadata
 
@@ -203,11 +204,23 @@ def test_output_directory_whose_files_lack_a_result_is_refused(cluster, tmp_path
     assert cluster.read_files(version.label) == {"mean": b"1\n"}
 
 
-def test_output_of_a_killed_run_is_refused(cluster, tmp_path):
-    run_shell(cluster, tmp_path / "results", "mkdir means; echo 1 > means/a; kill -KILL $PPID")
-    write_tree(tmp_path / "other", {}).joinpath("link").symlink_to(tmp_path / "results/means/a")
-    for source in ("results", "results/means", ".", "other"):
-        assert_refused(cluster, tmp_path / source, "a run that has failed", "--exclude=.pinch-overlay")
+def test_output_of_an_unfinished_or_killed_run_is_refused(cluster, tmp_path):
+    def assert_writes_refused(directory, *other_sources):
+        other = write_tree(tmp_path / f"link-to-{directory.name}", {})
+        (other / "link").symlink_to(directory / "means/a")
+        for source in (directory, directory / "means", other, *other_sources):
+            assert_refused(cluster, source, "a run that has failed", "--exclude=.pinch-overlay")
+
+    label, output = cluster.publish_files({"signal": bytes(5000)}).label, tmp_path / "parent/output"
+    script = 'cd "$PINCH_DATA"; mkdir means; echo 1 > means/a; echo; cat; kill -KILL $PPID'
+    command = [*PINCH_COMMAND, "run", label, "--output-directory", output, "--", "sh", "-c", script]
+    pipes = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+    with subprocess.Popen(command, env=cluster.environment, **pipes) as process:
+        assert process.stdout.readline() == b"\n"
+        assert_writes_refused(output, output.parent)
+    assert process.returncode != 0
+    assert_writes_refused(*output.glob(".pinch-overlay/failed-*"))
+    assert cluster.publish_directory(output).file_count == 0
 
 
 @pytest.mark.parametrize("name", ["credentials.json", "node.toml", "identity.json"])

@@ -35,7 +35,7 @@ OBSERVER = """
     root = sys.argv[1]
     is_local = root != os.environ.get("PINCH_DATA")
     prefix = root if is_local else os.environ["PINCH_VERSION"]
-    filesystem = fsspec.filesystem("file" if is_local else "pinch")
+    filesystem = fsspec.filesystem("file") if is_local else fsspec.filesystem("pinch", follow_symlinks=False)
     dataset = None if is_local else pinch.open()
 
     def capture_result(function, *arguments):
