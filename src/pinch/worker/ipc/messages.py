@@ -209,7 +209,6 @@ class Report(msgspec.Struct):
     failure: str | None = None
     output_directory: str | None = None  # Set if the analysis wrote under the mount.
     results_directory: str | None = None  # Of {results}, unless that was a default one and stayed empty.
-    late_output_directory: str | None = None  # Set if a background process may write there after the run.
     killed_processes: list[KilledProcess] = []  # At most 100.
     missing_chunks: list[MissingChunk] = []
     read_count: int = 0

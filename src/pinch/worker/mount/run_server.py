@@ -7,6 +7,7 @@ import socket
 import time
 
 from pinch.common.errors import PinchError
+from pinch.common.system.notices import print_notice
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.deadlocks import DeadlockDetector
@@ -23,7 +24,7 @@ OPENING_OPCODES = frozenset({Opcode.OPEN, Opcode.CREATE, Opcode.OPENDIR})
 
 class RunServer(FuseServer):
     def __init__(self, parameters: ServerParameters, launcher_pid: int, is_visible: bool) -> None:
-        """`is_visible` is true for a --mount-path, which the processes of other runs can reach."""
+        """`is_visible` is true outside a private namespace, where other runs can reach the mount."""
         super().__init__(parameters)
         self._launcher_pid = launcher_pid
         self._fault_times: dict[int, float] = {}  # Of the first failed page fault, by thread ID.
@@ -39,6 +40,7 @@ class RunServer(FuseServer):
             self._known_thread_ids.clear()  # Thread IDs are reused.
             deadlocks.check_threads()
             if self._has_lost_reader():
+                print_notice("the run is ended, since a failed page fault has killed one of its processes")
                 return os.EX_UNAVAILABLE  # The launcher ends the run.
         # The kernel reports the last `close` of a file after that call has returned.
         deadline = time.monotonic() + RELEASE_TIMEOUT_SECONDS

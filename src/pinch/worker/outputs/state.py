@@ -63,9 +63,10 @@ def load_state(directory: str) -> State | None:
     """Raises OSError and msgspec.DecodeError."""
     try:
         with open(f"{directory}/{STATE_NAME}", "rb") as file:
-            state = msgspec.json.decode(file.read(), type=State)
+            first_line, *rename_lines = file.read().split(b"\n")
     except (FileNotFoundError, NotADirectoryError):
         return None
+    state = msgspec.json.decode(first_line, type=State)
     if state.format_version != FORMAT_VERSION:
         raise msgspec.DecodeError(
             f"{file.name} has the unsupported format version {state.format_version}: upgrade Pinch"
@@ -73,8 +74,35 @@ def load_state(directory: str) -> State | None:
     step, state.pending_step = state.pending_step, None
     if step and not os.path.lexists(f"{directory}/{decode_path(step.removed_path)}"):
         state.changes, state.directory_times = step.changes, step.directory_times
+    if rename_lines[:-1]:  # The last one is empty or incomplete.
+        state.changes = _apply_renames(state.changes, rename_lines[:-1])
     state.has_unknown_inputs |= not state.writer_run_id
     return state
+
+
+def append_rename(directory: str, changes: list[Change]) -> None:
+    """Record a rename of a version's file, in constant time and without a sync. `replace_state` clears these.
+
+    The last of `changes` describes the file. The others hide entries of the version.
+    """
+    with open(f"{directory}/{STATE_NAME}", "ab") as file:
+        file.write(msgspec.json.encode(changes) + b"\n")
+
+
+def _apply_renames(changes: list[Change], lines: list[bytes]) -> list[Change]:
+    hidden_entries = {change.path: change for change in changes if change.source is None}
+    entries = {change.path: change for change in changes if change.source is not None}
+    paths = {change.source: change.path for change in entries.values()}
+    for line in lines:
+        try:
+            *hiding_changes, file = msgspec.json.decode(line, type=list[Change])
+        except msgspec.DecodeError:  # A power failure has lost a part.
+            break
+        hidden_entries |= {change.path: change for change in hiding_changes}
+        if (old_path := paths.get(file.source, "")) in entries and entries[old_path].source == file.source:
+            del entries[old_path]
+        entries[file.path], paths[file.source] = file, file.path
+    return [*hidden_entries.values(), *entries.values()]
 
 
 def replace_state(directory: str, state: State) -> None:

@@ -163,7 +163,9 @@ def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) 
     if source is None:
         raise FormatError(f"{overlay.version.label} has no path {change.source}")
     node = overlay.get_child(parent, name)
-    if node is None:
+    # After a kill, the state may lack the deletion of the entry that this one has replaced.
+    if node is None or not node.source or node.source.ordinal != source.ordinal:
+        parent.detach_child(name)
         node = overlay.add_node(Node.from_file(source))
         parent.attach_child(name, node)
     node.mode, node.size, node.mtime_ns = change.mode, change.size, change.mtime_ns

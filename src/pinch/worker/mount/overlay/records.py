@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from urllib.parse import quote_from_bytes
 
-from pinch.model.manifest import join_path
+from pinch.model.manifest import File, join_path
 from pinch.worker.mount.overlay.nodes import Node
 from pinch.worker.outputs.state import Change
 
@@ -19,15 +19,22 @@ def iterate_changes(version_nodes: Iterable[Node]) -> Iterator[Change]:
             yield Change(quote_from_bytes(join_path(path, name)), mode=stored_mode)
         is_modified = not node.is_directory and (node.has_patch or node.mtime_ns != entry.mtime_ns)
         if path and (is_modified or not node.is_at_source_path or node.mode != entry.mode):
-            yield Change(
-                quote_from_bytes(path),
-                quote_from_bytes(node.source.path),
-                node.mode,
-                node.size,
-                node.mtime_ns,
-                node.inherited,
-                node.has_patch,
-            )
+            yield describe_node(node, node.source)
+
+
+def describe_node(node: Node, source: File) -> Change:
+    path, source_path = quote_from_bytes(node.path), quote_from_bytes(source.path)
+    return Change(path, source_path, node.mode, node.size, node.mtime_ns, node.inherited, node.has_patch)
+
+
+def describe_rename(node: Node, source: File, old_parent: Node, old_name: bytes) -> list[Change]:
+    """Return the records for `append_rename`."""
+    changes = [
+        Change(quote_from_bytes(join_path(parent.path, name)))
+        for parent, name in ((old_parent, old_name), node.links[0])
+        if name in parent.hidden_names
+    ]
+    return [*changes, describe_node(node, source)]
 
 
 def get_directory_times(version_nodes: Iterable[Node]) -> dict[str, int]:

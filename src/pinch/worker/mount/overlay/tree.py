@@ -19,7 +19,7 @@ from pinch.model.manifest import File, Manifest, join_path
 from pinch.model.protocol import Version
 from pinch.worker.mount.fuse.kernel import MAX_NAME_BYTES, OperationError
 from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
-from pinch.worker.mount.overlay.records import get_directory_times, iterate_changes
+from pinch.worker.mount.overlay.records import describe_rename, get_directory_times, iterate_changes
 from pinch.worker.mount.overlay.retained_files import RetainedFiles
 from pinch.worker.outputs.directory import OutputDirectory
 from pinch.worker.outputs.snapshot import (
@@ -29,7 +29,7 @@ from pinch.worker.outputs.snapshot import (
     link_file,
     sync_path,
 )
-from pinch.worker.outputs.state import Change, PendingStep
+from pinch.worker.outputs.state import Change, PendingStep, append_rename
 
 
 class Overlay:
@@ -184,7 +184,11 @@ class Overlay:
             self.save_changes()
         else:
             rename_node()
-            self._has_unsaved_renames |= is_recorded
+            # A patch would need a sync, and a directory changes the paths of other records.
+            if node.source and not (node.has_patch or node.is_directory or self._has_unsaved_renames):
+                append_rename(self.output.path, describe_rename(node, node.source, parent, name))
+            else:
+                self._has_unsaved_renames |= is_recorded
         if replaced:
             self.release_descriptor(replaced)
 
