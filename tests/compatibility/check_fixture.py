@@ -79,11 +79,13 @@ def check_output_directory(directory):
     describe() { (cd "$1" && find . -mindepth 1 -printf '%p %y %m %l\\n' | sort); }
     diff -r "$1" "$2" && diff <(describe "$1") <(describe "$2")
     """
+    state = json.loads((directory / "output/.pinch-overlay/changes.json").read_text())
     with Cluster(directory, 2, embedded_metadata=False) as cluster:
         command = ["bash", "-c", script, "bash", "{data}", directory / "expected"]
         arguments = ["run", "study@1", "--output-directory", directory / "output", "--", *command]
         result = cluster.run_pinch(*arguments, check=False)
-        if "an earlier release has not recorded whether a run deleted" in result.stderr:
+        if "writer_run_id" not in state:  # It does not distinguish a deletion from a lost rewrite.
+            assert result.returncode == 2 and "lacks a/deleted, a/renamed, b:" in result.stderr
             cluster.run_pinch("output", "adopt", directory / "output")
             result = cluster.run_pinch(*arguments, check=False)
         assert result.returncode == 0, result.stderr

@@ -84,13 +84,14 @@ def test_default_directory_of_a_failed_run_is_not_served(cluster, version, tmp_p
     command = ["run", version.label, *options, "--", "sh", "-c", "cat {data}/b > {data}/cache; true"]
     assert cluster.run_pinch(*command, cwd=tmp_path, check=False).returncode == 69
     (output_directory,) = tmp_path.iterdir()
-    assert (output_directory / "cache").exists()
+    assert [path.name for path in output_directory.glob(".pinch-overlay/failed-*/cache")] == ["cache"]
     assert run_shell(cluster, version, output_directory, "test ! -e cache").returncode == 0
 
 
 def test_checkpoint_survives_the_analysis_own_failure(cluster, version, tmp_path):
     assert run_shell(cluster, version, tmp_path, "echo 7 > checkpoint; kill -TERM $$").returncode == 143
     assert run_shell(cluster, version, tmp_path, ": > checkpoint; kill -KILL $$").returncode == 137
+    assert run_shell(cluster, version, tmp_path, ": > checkpoint; exit 74").returncode == 74
     assert run_shell(cluster, version, tmp_path, "cat checkpoint").stdout == "7\n"
 
 
@@ -135,7 +136,6 @@ def test_rollback_can_be_interrupted_at_every_step(tmp_path, monkeypatch, has_ha
     for step_count in range(20):
         directory, steps = write_tree(tmp_path / str(step_count), earlier), itertools.count(step_count, -1)
         snapshot.create_snapshot(str(directory))
-        snapshot.mark_unfinished(str(directory))
         shutil.rmtree(directory / "d")
         write_tree(directory, written)
 

@@ -1,5 +1,6 @@
 import contextlib
-import json
+import ctypes
+import errno
 import mmap
 import os
 import signal
@@ -9,14 +10,15 @@ import sys
 import psutil
 import pytest
 
-from pinch.worker.mount.mountpoint import detach_mount, is_mounted
+from pinch.worker.mount.mountpoint import detach_mount, is_mounted, libc
 from pinch.worker.mount.processes import read_start_time
-from tests.support.cluster import PINCH_COMMAND
+from tests.support.mounts import PIPES, get_helpers, kill_processes, start_mount, unmount_by_force
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.writeback import DELAYED_WRITEBACK
 
 CONTENT = create_random_bytes(300_000, 1)
+RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
 STALLED_READER = """
 import resource, signal, sys
 import numpy as np
@@ -33,30 +35,15 @@ def version(cluster):
     return cluster.publish_files({"data.bin": CONTENT})
 
 
-@contextlib.contextmanager
-def start_mount(cluster, version, directory, *options):
-    with subprocess.Popen(
-        [*PINCH_COMMAND, "mount", version.label, "data", "--output-directory", "output", *options],
-        cwd=directory,
-        env=cluster.environment,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.PIPE,
-        text=True,
-    ) as process:
-        try:
-            assert process.stdout.readline() == f"{version.label}\n", process.stderr.read()
-            yield process
-        finally:
-            process.terminate()
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(TIMEOUT_SECONDS)
-            process.kill()
+def adopt_failed_writes(cluster, directory):
+    """Return what the command prints on standard error."""
+    (path,) = directory.glob("output/.pinch-overlay/failed-*")
+    return cluster.run_pinch("output", "adopt", path).stderr
 
 
-def get_helpers(command):
-    """Return the children in the order of their creation: the agent, the mount server and any analysis."""
-    with open(f"/proc/{command.pid}/task/{command.pid}/children") as file:
-        return [psutil.Process(int(pid)) for pid in file.read().split()]
+def run_shell(cluster, version, directory, script):
+    options = ["--output-directory", directory / "output"]
+    return cluster.run_pinch("run", version.label, *options, "sh", "-c", script, check=False)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM], ids=["int", "term"])
@@ -76,10 +63,9 @@ def test_mount_ends_cleanly(cluster, version, tmp_path, signal_number):
 @pytest.mark.parametrize("has_reader", [True, False])
 def test_lazy_unmount_saves_the_output_and_names_any_reader(cluster, version, tmp_path, has_reader):
     script = "printf saved > data/result; echo; read line"
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with (
         start_mount(cluster, version, tmp_path) as process,
-        subprocess.Popen(["sh", "-c", script], cwd=tmp_path, **pipes) as reader,
+        subprocess.Popen(["sh", "-c", script], cwd=tmp_path, **PIPES) as reader,
     ):
         reader.stdout.readline()
         if not has_reader:
@@ -145,6 +131,7 @@ def test_stale_mount_point_and_synced_writes_are_recovered(cluster, version, tmp
         wait_until(lambda: all(read_start_time(child.pid) is None for child in children))
         process.kill()
     assert is_mounted(str(tmp_path / "data"))
+    cluster.run_pinch("output", "adopt", tmp_path / "output")
     with start_mount(cluster, version, tmp_path):
         assert (tmp_path / "data/data.bin").read_bytes() == b"synced" + CONTENT[6:]
 
@@ -250,56 +237,108 @@ def test_deletion_of_a_patched_file_is_recovered_from_an_older_state(cluster, ve
             assert os.listdir(tmp_path / "data") == []
 
 
-def test_stop_waits_for_a_process_that_has_inherited_a_writable_file(cluster, version, tmp_path):
+@pytest.mark.parametrize("is_unmounted", [False, True], ids=["signal", "lazy unmount"])
+def test_stop_waits_for_a_process_that_has_inherited_a_writable_file(
+    cluster, version, tmp_path, is_unmounted
+):
     with start_mount(cluster, version, tmp_path) as process:
         with open(tmp_path / "data/rows", "w") as file:
             writer = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
         with writer:
-            process.terminate()
-            assert (
-                f"stays mounted until these processes exit: {writer.pid} (cat)" in process.stderr.readline()
-            )
+            if is_unmounted:
+                detach_mount(str(tmp_path / "data"))
+            else:
+                process.terminate()
+            assert f"until no process has {tmp_path}/data/rows open for writing" in process.stderr.readline()
             writer.communicate(b"row")
         assert process.wait(TIMEOUT_SECONDS) == 0
     assert (tmp_path / "output/rows").read_text() == "row"
 
 
-@pytest.mark.parametrize("is_removed_in_mount", [False, True])
-def test_removed_replacement_is_absent_only_if_a_mount_has_removed_it(
-    cluster, version, tmp_path, is_removed_in_mount
-):
-    run = ["run", version.label, "--output-directory", tmp_path / "output", "sh", "-c"]
-    cluster.run_pinch(*run, "echo new > {data}/data.bin")
-    if is_removed_in_mount:
-        with start_mount(cluster, version, tmp_path) as process:
-            (tmp_path / "data/data.bin").unlink()
-            get_helpers(process)[1].kill()
-            process.kill()
-        detach_mount(str(tmp_path / "data"))
-    else:
-        (tmp_path / "output/data.bin").unlink()
-    for _ in range(2):
-        result = cluster.run_pinch(*run, "ls {data}", check=False)
-        assert (result.returncode, result.stdout) == (0 if is_removed_in_mount else 2, "")
-        assert ("was removed outside a mount" in result.stderr) != is_removed_in_mount
-
-
-def test_stop_waits_for_a_process_that_has_inherited_a_read_only_file(cluster, version, tmp_path):
-    os.mkfifo(resume := tmp_path / "resume")
-    with start_mount(cluster, version, tmp_path) as process:
-        with open(tmp_path / "data/data.bin", "rb") as file:
-            command = ["sh", "-c", f"read line < {resume}; exec cat"]
-            reader = subprocess.Popen(
-                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=[file.fileno()]
-            )
-            path = f"/proc/{reader.pid}/fd/{file.fileno()}"
-        with reader:
+@pytest.mark.parametrize("is_aborted", [False, True], ids=["second signal", "forced unmount"])
+@pytest.mark.parametrize("mode", ["r", "r+"])
+def test_forced_stop_fails_only_if_a_file_is_open_for_writing(cluster, version, tmp_path, is_aborted, mode):
+    code = f"open('data/rows', 'w').write('half'); file = open('data/rows', {mode!r}); print(); input()"
+    with (
+        start_mount(cluster, version, tmp_path) as process,
+        subprocess.Popen([sys.executable, "-uc", code], cwd=tmp_path, **PIPES) as holder,
+    ):
+        holder.stdout.readline()
+        process.terminate()
+        assert f"until these processes exit: {holder.pid} (" in process.stderr.readline()
+        if is_aborted:
+            unmount_by_force(tmp_path / "data")
+        else:
             process.terminate()
-            notice = process.stderr.readline()
-            is_open = os.path.exists(path)
-            resume.write_text("\n")
-        assert f"until these processes exit: {reader.pid} (sh)" in notice and is_open
+        assert process.wait(TIMEOUT_SECONDS) == (0 if mode == "r" else 74)
+        holder.communicate(b"\n", timeout=TIMEOUT_SECONDS)
+        log = process.stderr.read()
+    if mode == "r+":
+        assert "data/rows was still open for writing" in log and "pinch output adopt" in log
+        assert not (tmp_path / "output/rows").exists()
+        adopt_failed_writes(cluster, tmp_path)
+    assert run_shell(cluster, version, tmp_path, "cat {data}/rows").stdout == "half"
+
+
+def test_stop_waits_for_a_writer_that_shares_the_sender_s_log(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as process, open(tmp_path / "data/log", "w") as log:
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=log, bufsize=0) as writer:
+            writer.stdin.write(b"one ")
+            wait_until(lambda: os.fstat(log.fileno()).st_size)
+            process.terminate()
+            assert f"until these processes exit: {writer.pid} (cat)" in process.stderr.readline()
+            writer.communicate(b"two")
         assert process.wait(TIMEOUT_SECONDS) == 0
+    assert (tmp_path / "output/log").read_text() == "one two"
+
+
+def test_stop_ignores_an_idle_process_that_shares_the_sender_s_log(cluster, version, tmp_path):
+    """It may be the `sleep` of a script that polls for the mount's exit. A later write gets an error."""
+    with start_mount(cluster, version, tmp_path) as process, open(tmp_path / "data/log", "w") as log:
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=log, stderr=subprocess.PIPE) as child:
+            process.terminate()
+            assert "output is in" in process.stderr.readline()
+            assert process.wait(TIMEOUT_SECONDS) == 0
+            assert b"Read-only file system" in child.communicate(b"late")[1]
+        assert child.returncode == 1
+
+
+@pytest.mark.parametrize("holder", ["child", "child and sender", "grandchild"])
+def test_inherited_file_stays_readable_after_the_stop(cluster, tmp_path, holder):
+    """Its holder has sent no request, and the next mount has other content at the file's path."""
+    content = create_random_bytes(12 << 20, 3)
+    version = cluster.publish_files({"data.bin": content})
+    os.mkfifo(resume := tmp_path / "resume")
+    script = f"read line < {resume}; exec cat"
+    script = f"exec 3<&0; ({script} <&3) &" if holder == "grandchild" else script
+    with start_mount(cluster, version, tmp_path, "--max-fetch", "100%") as process:
+        server, file = get_helpers(process)[1], open(tmp_path / "data/data.bin", "rb")  # noqa: SIM115
+        os.set_inheritable(file.fileno(), True)
+        reader = subprocess.Popen(["sh", "-c", script], stdin=file, stdout=subprocess.PIPE)
+        if holder != "child and sender":
+            file.close()
+        process.terminate()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+        assert "stay readable until they are closed" in process.stderr.read()
+    with reader, start_mount(cluster, cluster.publish_files({"data.bin": CONTENT}), tmp_path):
+        deletion = cluster.run_pinch("delete", version.label, check=False)
+        resume.write_text("\n")
+        assert reader.stdout.read() == content
+    file.close()
+    assert "registered run" in deletion.stderr
+    wait_until(lambda: read_start_time(server.pid) is None)
+    cluster.run_pinch("delete", version.label)
+
+
+def test_working_directory_stays_readable_after_the_stop(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as process:
+        command = ["sh", "-c", "read line; cat data.bin result"]
+        with subprocess.Popen(command, cwd=tmp_path / "data", **PIPES) as reader:
+            (tmp_path / "data/result").write_text("mine")
+            process.terminate()
+            assert process.wait(TIMEOUT_SECONDS) == 0
+            assert run_shell(cluster, version, tmp_path, "echo later > {data}/result").returncode == 0
+            assert reader.communicate(b"\n", timeout=TIMEOUT_SECONDS)[0] == CONTENT + b"mine"
 
 
 def test_stop_ignores_a_deleted_local_file_at_the_mount_s_path(cluster, version, tmp_path):
@@ -313,119 +352,24 @@ def test_stop_ignores_a_deleted_local_file_at_the_mount_s_path(cluster, version,
         assert process.wait(TIMEOUT_SECONDS) == 0
 
 
-def test_stop_ignores_a_process_that_shares_the_sender_s_log(cluster, version, tmp_path):
-    with (
-        start_mount(cluster, version, tmp_path) as process,
-        contextlib.ExitStack() as stack,
-    ):
-        stack.callback(os.close, log := os.open(tmp_path / "data/log", os.O_WRONLY | os.O_CREAT))
-        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=log):
-            process.terminate()
-            assert "output is in" in process.stderr.readline()
-            assert process.wait(TIMEOUT_SECONDS) == 0
-
-
-@pytest.mark.parametrize(
-    "is_inheritable",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="all children have the file"),
-        ),
-    ],
-)
-def test_stop_waits_for_a_process_that_shares_the_sender_s_input(cluster, version, tmp_path, is_inheritable):
-    with start_mount(cluster, version, tmp_path) as process, open(tmp_path / "data/data.bin", "rb") as file:
-        os.set_inheritable(file.fileno(), is_inheritable)
-        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()]) as reader:
-            process.terminate()
-            assert f"until these processes exit: {reader.pid} (cat)" in process.stderr.readline()
-        assert process.wait(TIMEOUT_SECONDS) == 0
-
-
-def test_stop_waits_for_a_process_that_inherits_a_file_after_the_request(cluster, version, tmp_path):
-    os.mkfifo(resume := tmp_path / "resume")
-    script = f"exec 3< data/data.bin; echo; read line; (read line < {resume}; wc -c <&3) &"
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with (
-        start_mount(cluster, version, tmp_path) as process,
-        subprocess.Popen(["sh", "-c", script], cwd=tmp_path, **pipes) as driver,
-    ):
-        driver.stdout.readline()
-        process.terminate()
-        assert f"until these processes exit: {driver.pid} (sh)" in process.stderr.readline()
-        driver.stdin.close()
-        driver.wait(TIMEOUT_SECONDS)
-        try:
-            for mode in (0o600, 0o400):  # The second save follows a search that saw the driver's exit.
-                (tmp_path / "data/data.bin").chmod(mode)
-                wait_until(
-                    lambda mode=mode: read_saved_modes(tmp_path)[:1] == [mode] or process.poll() is not None
-                )
-            assert process.poll() is None
-        finally:
-            resume.write_text("\n")
-        assert int(driver.stdout.read()) == len(CONTENT)
-        assert process.wait(TIMEOUT_SECONDS) == 0
-
-
-def read_saved_modes(directory):
-    state = json.loads((directory / "output/.pinch-overlay/changes.json").read_text())
-    return [change.get("mode", 0) & 0o777 for change in state["changes"]]
-
-
-def test_removed_replacement_is_refused_after_a_killed_mount(cluster, version, tmp_path):
+@pytest.mark.parametrize("change", ["rm data.bin", "mv data.bin renamed.bin", "true"])
+def test_adoption_after_a_kill_records_which_replacements_exist(cluster, version, tmp_path, change):
+    """The state that the kill leaves still has the replacement."""
     with start_mount(cluster, version, tmp_path) as process:
-        (tmp_path / "data/data.bin").unlink()
-        with open(tmp_path / "data/data.bin", "wb") as file:
-            os.fsync(file.fileno())
+        script = f"rm data.bin; echo new > data.bin; sync data.bin; {change}"
+        subprocess.run(["sh", "-ec", script], cwd=tmp_path / "data", check=True)
         get_helpers(process)[1].kill()
-        process.kill()
-    detach_mount(str(tmp_path / "data"))
-    (tmp_path / "output/data.bin").unlink()
-    options = ["--output-directory", tmp_path / "output"]
-    assert cluster.run_pinch("run", version.label, *options, "true", check=False).returncode == 2
+        assert process.wait(TIMEOUT_SECONDS) == 69
+    assert ("count as deleted: data.bin" in adopt_failed_writes(cluster, tmp_path)) == (change != "true")
+    expected_listing = {"rm": "", "mv": "renamed.bin\n", "true": "data.bin\n"}[change.split()[0]]
+    result = run_shell(cluster, version, tmp_path, "ls {data}")
+    assert (result.returncode, result.stdout) == (0, expected_listing)
+    (tmp_path / "output/data.bin").unlink(missing_ok=True)
+    assert run_shell(cluster, version, tmp_path, "true").returncode == (2 if change == "true" else 0)
 
 
-@pytest.mark.parametrize("is_renamed", [False, True])
-def test_killed_mount_may_have_removed_a_recorded_replacement(cluster, version, tmp_path, is_renamed):
-    path = tmp_path / "data/data.bin"
-    with start_mount(cluster, version, tmp_path) as process:
-        path.unlink()
-        with open(path, "wb") as file:
-            os.fsync(file.fileno())
-        assert read_saved_modes(tmp_path) != [0]
-        server = get_helpers(process)[1]
-        if is_renamed:
-            path.rename(tmp_path / "data/renamed.bin")
-        else:
-            path.unlink()
-        server.kill()
-        process.kill()
-    detach_mount(str(tmp_path / "data"))
-    result = cluster.run_pinch(
-        "run", version.label, "--output-directory", tmp_path / "output", "ls", "{data}"
-    )
-    assert result.stdout == ("renamed.bin\n" if is_renamed else "")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state does not record the replacement")
-def test_removed_replacement_of_an_earlier_release_is_refused(cluster, version, tmp_path):
-    run = ["run", version.label, "--output-directory", tmp_path / "output", "sh", "-c"]
-    cluster.run_pinch(*run, "echo new > {data}/data.bin")
-    state_path = tmp_path / "output/.pinch-overlay/changes.json"
-    state_path.write_text(
-        json.dumps(json.loads(state_path.read_text()) | {"changes": [{"path": "data.bin"}]})
-    )
-    (tmp_path / "output/data.bin").unlink()
-    assert cluster.run_pinch(*run, "true", check=False).returncode == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kill precedes the kernel's writeback")
-def test_killed_mount_keeps_no_marker_without_its_mapped_row(cluster, version, tmp_path, monkeypatch):
+def test_killed_mount_keeps_no_marker_without_its_mapped_row(cluster, version, tmp_path):
     code = DELAYED_WRITEBACK + "import runpy; runpy.run_module('pinch', run_name='__main__')"
-    monkeypatch.setattr(f"{__name__}.PINCH_COMMAND", [sys.executable, "-c", code])
     script = """
 import mmap, os
 os.ftruncate(descriptor := os.open("data/rows", os.O_RDWR | os.O_CREAT), 1)
@@ -435,17 +379,47 @@ open("data/marker", "w").close()
 print(flush=True)
 input()
 """
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with (
-        start_mount(cluster, version, tmp_path) as process,
-        subprocess.Popen([sys.executable, "-c", script], cwd=tmp_path, **pipes) as writer,
+        start_mount(cluster, version, tmp_path, command=[sys.executable, "-c", code]) as process,
+        subprocess.Popen([sys.executable, "-c", script], cwd=tmp_path, **PIPES) as writer,
     ):
         writer.stdout.readline()
         server = get_helpers(process)[1]
-        server.suspend()
-        for killed_process in (process, *server.children(), server, writer):
-            killed_process.kill()
+        kill_processes(psutil.Process(process.pid), *server.children(), server)
+        writer.kill()
     detach_mount(str(tmp_path / "data"))
-    options = ["--output-directory", tmp_path / "output", "test", "-e", "{data}/marker"]
-    has_marker = cluster.run_pinch("run", version.label, *options, check=False).returncode == 0
-    assert not has_marker or (tmp_path / "output/rows").read_bytes() == b"\1"
+    assert (tmp_path / "output/marker").exists() and (tmp_path / "output/rows").read_bytes() == b"\0"
+    result = run_shell(cluster, version, tmp_path, "ls {data}")
+    assert (result.returncode, result.stdout) == (0, "data.bin\n") and "pinch output adopt" in result.stderr
+
+
+def test_writes_of_a_killed_command_need_an_adoption(cluster, version, tmp_path):
+    command = ["sh", "-c", "echo one > data/rows; echo; read line; echo two >> data/rows"]
+    with (
+        start_mount(cluster, version, tmp_path) as process,
+        subprocess.Popen(command, cwd=tmp_path, **PIPES) as writer,
+    ):
+        writer.stdout.readline()
+        server = get_helpers(process)[1]
+        process.kill()
+        assert "pinch output adopt" in process.stderr.readline()
+        writer.communicate(b"\n", timeout=TIMEOUT_SECONDS)
+        wait_until(lambda: read_start_time(server.pid) is None)
+    assert run_shell(cluster, version, tmp_path, "ls {data}").stdout == "data.bin\n"
+    adopt_failed_writes(cluster, tmp_path)
+    assert run_shell(cluster, version, tmp_path, "cat {data}/rows").stdout == "one\ntwo\n"
+
+
+def test_rename_with_flags(cluster, version, tmp_path):
+    def rename_file(old_name, new_name, flags):
+        paths = (os.fsencode(tmp_path / "data" / name) for name in (old_name, new_name))
+        return libc.renameat2(0, next(paths), 0, next(paths), flags) and ctypes.get_errno()
+
+    with start_mount(cluster, version, tmp_path):
+        (tmp_path / "data/new").write_text("new")
+        assert rename_file("new", "data.bin", RENAME_NOREPLACE) == errno.EEXIST
+        assert rename_file("new", "data.bin", RENAME_EXCHANGE) == errno.EINVAL
+        assert rename_file("data.bin", "old", RENAME_NOREPLACE) == 0
+        assert rename_file("new", "data.bin", RENAME_NOREPLACE) == 0
+    result = run_shell(cluster, version, tmp_path, "cat {data}/data.bin; wc -c < {data}/old")
+    assert result.stdout == f"new{len(CONTENT)}\n"

@@ -1,4 +1,4 @@
-"""The mount's readers after a lazy unmount, a failed run and the server's death, and the server's memory."""
+"""The mount server's readers from outside a run, its search paths and its memory."""
 
 import contextlib
 import json
@@ -15,20 +15,15 @@ import pytest
 from pinch.worker.client.reader import DECODED_PAGE_COUNT, AgentClient
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import GetPage
-from pinch.worker.mount.mountpoint import MNT_DETACH, detach_mount, libc
 from pinch.worker.mount.processes import read_start_time
 from pinch.worker.mount.standalone.read_counts import CountingReader
-from tests.faults.test_living_readers import remove_by_force
-from tests.integration.test_default_paths import start_shell_run, start_standing_worker
-from tests.integration.test_failure_propagation import start_shell
-from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.support.cluster import PINCH_COMMAND
+from tests.support.mounts import PIPES, get_helpers, start_mount, unmount_by_force
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 PAGE_PRESENT = 1 << 63
-MNT_FORCE = 1
 
 
 @pytest.fixture
@@ -36,50 +31,11 @@ def version(cluster):
     return cluster.publish_files({"first": b"1", "array/second": b"2"})
 
 
-def test_reader_finds_its_files_after_a_lazy_unmount(cluster, version, tmp_path):
-    data = tmp_path / "data"
-    with start_mount(cluster, version, tmp_path) as mount, start_standing_worker() as read_file:
-        assert read_file(data / "first") == "1"
-        subprocess.run(["sh", "-c", "echo 3 > data/result"], cwd=tmp_path, check=True)
-        detach_mount(str(data))
-        assert read_file(data / "array/second") == "2"
-        assert mount.wait(TIMEOUT_SECONDS) == 0
-        assert [read_file(data / name) for name in ("array/second", "result")] == ["2", "3"]
-        assert "in use" in cluster.run_pinch("mount", version.label, data, check=False).stderr
-    wait_until(lambda: os.listdir(tmp_path) == ["output"])
-
-
-def test_reader_finds_its_files_after_a_lazy_unmount_of_an_ended_run(cluster, version, tmp_path):
-    with start_standing_worker() as read_file:
-        analysis, path = start_shell_run(cluster, version.label, tmp_path / "run")
-        read_file(f"{path}/first")
-        analysis.finish(text="\n")
-        detach_mount(path)
-        assert read_file(f"{path}/array/second") == "2"
-    wait_until(lambda: not os.path.exists(path))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the top-level names are symlinks into /proc")
-@pytest.mark.parametrize(
-    "expression",
-    [
-        "any('second' in names for _, _, names in os.walk(data))",
-        "(data / 'array/second').resolve().exists()",
-    ],
-    ids=["walk", "resolve"],
-)
-def test_tree_walk_and_real_path_find_a_file_after_a_lazy_unmount(cluster, version, tmp_path, expression):
-    data = tmp_path / "data"
-    with start_mount(cluster, version, tmp_path) as mount, start_standing_worker() as read_file:
-        read_file(data / "first")
-        detach_mount(str(data))
-        mount.wait(TIMEOUT_SECONDS)
-        code = f"import os, pathlib, sys; data = pathlib.Path(sys.argv[1]); sys.exit(not {expression})"
-        assert subprocess.run([sys.executable, "-c", code, data], check=False).returncode == 0
-
-
-def unmount_by_force(directory):
-    libc.umount2(os.fsencode(directory), MNT_FORCE | MNT_DETACH)
+def start_shell(cluster, label, directory, script, options=()):
+    """Return the run, once `script` has printed a line, and that line."""
+    code = "import os, sys; os.execvp('sh', ['sh', '-c', sys.argv[1]])"
+    analysis = Analysis(cluster, label, code, directory, options, [script])
+    return analysis, analysis.process.stdout.readline().strip()
 
 
 def test_forced_unmount_names_the_readers(cluster, version, tmp_path):
@@ -93,60 +49,29 @@ def test_forced_unmount_names_the_readers(cluster, version, tmp_path):
     assert (tmp_path / "output/result").read_text() == "saved"
 
 
-def test_links_of_a_killed_server_do_not_block_the_next_mount(cluster, version, tmp_path):
-    (tmp_path / "data").mkdir()
-    with subprocess.Popen(["true"]) as process:
-        (tmp_path / "data/first").symlink_to(f"/proc/{process.pid}/fd/9/./first")
-    with start_mount(cluster, version, tmp_path):
-        assert subprocess.check_output(["cat", tmp_path / "data/first"]) == b"1"
-    assert not os.listdir(tmp_path / "data")
-
-
-def is_reading_file(pid, path):
-    """Whether the process is blocked in `read` on a descriptor of `path`."""
-    fields = Path(f"/proc/{pid}/syscall").read_text().split()
-    read_number = Path("/proc/thread-self/syscall").read_text().split()[0]
-    return fields[0] == read_number and os.readlink(f"/proc/{pid}/fd/{int(fields[1], 16)}") == path
-
-
-def test_reader_from_outside_gets_no_error_of_a_failed_run(cluster, version, tmp_path):
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_reader_from_outside_gets_errors_only_from_a_run_that_fails(cluster, version, tmp_path, has_failed):
     refused_run = f"{shlex.join(PINCH_COMMAND)} run {version.label} --cache-budget 1000TiB true"
-    analysis, path = start_shell_run(cluster, version.label, tmp_path / "run", refused_run)
-    code = """import os, sys
-print(os.path.isfile(sys.argv[1]) and (file := open(sys.argv[1])).readable(), flush=True)
-print(file.read())"""
-    command = [sys.executable, "-c", code, f"{path}/array/second"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
-        assert reader.stdout.readline() == "True\n"
-        wait_until(lambda: is_reading_file(reader.pid, f"{path}/array/second"), "the blocked read")
-        analysis.finish(69, "\n")
-        assert reader.stdout.read() == "2\n"
+    script = f"{refused_run if has_failed else 'true'}; echo; read line"
+    analysis, _ = start_shell(cluster, version.label, tmp_path, script, ["--mount-path", tmp_path / "data"])
+    command = ["cat", tmp_path / "data/first"]
+    result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS, check=False)
+    assert b"Input/output error" in result.stderr if has_failed else result.stdout == b"1"
+    analysis.finish(69 if has_failed else 0, "\n")
 
 
-def test_failed_run_ends_although_it_waits_for_a_reader_from_outside(cluster, version, tmp_path):
-    refused_run = f"{shlex.join(PINCH_COMMAND)} run {version.label} --cache-budget 1000TiB true"
-    analysis, path = start_shell_run(cluster, version.label, tmp_path / "run", refused_run)
-    result = subprocess.run(
-        ["cat", f"{path}/first"], capture_output=True, timeout=TIMEOUT_SECONDS, check=False
-    )
-    assert b"Input/output error" in result.stderr
-    analysis.finish(69, "\n")
-
-
-def test_reader_whose_request_the_killed_server_had_read_can_be_killed(cluster, tmp_path):
-    version = cluster.publish_files({"signal.bin": create_random_bytes(12 << 20, 3), "notes": b"1"})
-    with start_mount(cluster, version, tmp_path) as mount, start_standing_worker() as read_file:
-        read_file(tmp_path / "data/notes")  # This reader keeps the guard from closing the connection.
-        remove_by_force(cluster, version)
-        pipes = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
-        reader = subprocess.Popen(["cksum", tmp_path / "data/signal.bin"], **pipes)
-        with reader.stderr:
-            assert b"was deleted" in reader.stderr.readline()  # The server has read the request.
-            server = get_helpers(mount)[1]
-            server.kill()
-            wait_until(lambda: read_start_time(server.pid) is None)
-            reader.kill()
-            assert reader.wait(TIMEOUT_SECONDS) == -9
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_writer_from_outside_fails_the_run_unless_it_has_finished(cluster, version, tmp_path, is_finished):
+    options = ["--mount-path", tmp_path / "data", "--output-directory", tmp_path / "output"]
+    analysis, _ = start_shell(cluster, version.label, tmp_path, "echo; read line", options)
+    command = ["sh", "-c", "exec 3> data/rows; echo row >&3; echo; read line"]
+    with subprocess.Popen(command, cwd=tmp_path, **PIPES) as writer:
+        writer.stdout.readline()
+        if is_finished:
+            writer.communicate(b"\n", timeout=TIMEOUT_SECONDS)
+        outcome = analysis.finish(0 if is_finished else 74, "\n")
+    assert ("data/rows was still open for writing" in outcome.stderr) != is_finished
+    assert (tmp_path / "output/rows").exists() == is_finished
 
 
 def find_request_buffer(pid):
@@ -204,7 +129,7 @@ def test_python_path_in_the_mount_reaches_only_the_analysis(cluster, tmp_path, d
     label = cluster.publish_files({"tool.py": b"print(42)", "code/tool.py": b"print(42)"}).label
     (tmp_path / "data").mkdir()
     python = f"{shlex.quote(sys.executable)} -B -m tool"
-    script = f"{python}; (while kill -0 $PPID; do sleep 0.05; done; {python}) 2> /dev/null &"
+    script = f"{python}; (while kill -0 $$; do sleep 0.05; done; {python}) 2> /dev/null &"
     command = [*PINCH_COMMAND, "run", label, "--mount-path", "data", "--", "sh", "-c", script]
     paths = [str(tmp_path / directory), *filter(None, [cluster.environment.get("PYTHONPATH")])]
     environment = cluster.environment | {"PYTHONPATH": os.pathsep.join(paths)}
@@ -220,7 +145,7 @@ def test_library_path_in_the_mount_reaches_only_the_analysis(cluster, tmp_path, 
     label = cluster.publish_files({"lib/notes": b"", "signal": create_random_bytes(100_000, 5)}).label
     (tmp_path / "data").mkdir()
     script = """echo $LD_LIBRARY_PATH $PATH; env | grep PINCH_ORIGINAL
-        (while kill -0 $PPID; do sleep 0.05; done; cat data/signal | wc -c) 2> /dev/null &"""
+        (while kill -0 $$; do sleep 0.05; done; cat data/signal | wc -c) 2> /dev/null &"""
     command = [*PINCH_COMMAND, "run", label, "--max-fetch=100%", "--mount-path=data", "sh", "-c", script]
     library_path = tmp_path / directory
     program_path = f"{library_path}:/usr/bin:/bin"
@@ -305,7 +230,6 @@ def test_continuing_a_large_output_takes_the_documented_memory(cluster, version,
     assert (peak_bytes[1] - peak_bytes[0]) / file_count < 900
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="no server sees the page fault")
 def test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server(cluster, tmp_path):
     code = """
         import mmap, multiprocessing, os, sys
@@ -322,10 +246,5 @@ def test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server(cluster, 
     _, server, script = analysis.get_children()
     server.kill()
     wait_until(lambda: read_start_time(server.pid) is None)
-    print(file=analysis.process.stdin, flush=True)
-    try:
-        analysis.process.wait(15)  # A living server ends the run 10 s after the page fault.
-    finally:
-        if script.is_running():
-            script.kill()
-        analysis.finish(69)
+    analysis.finish(69, "\n")
+    assert read_start_time(script.pid) is None

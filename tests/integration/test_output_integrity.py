@@ -1,17 +1,16 @@
 """Status 0 means that the output is whole and on disk, and it reads back as on a local copy."""
 
-import contextlib
 import gzip
 import os
 import shlex
 import subprocess
 import sys
 
-import psutil
 import pytest
 
 from pinch.worker.mount.mountpoint import is_mounted
 from tests.support.cluster import PINCH_COMMAND
+from tests.support.mounts import PIPES, get_helpers, start_mount
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -119,54 +118,45 @@ def test_temporary_file_keeps_an_earlier_directory_time(run_shell):
     assert run_shell("stat -c %Y sessions").stdout == "1000\n"
 
 
-def test_writer_that_is_cut_off_fails_the_run(run_shell, tmp_path):
-    script = (
-        f"exec 3> result; echo half >&3; (until [ -e {tmp_path}/stop ]; do sleep 0.1; done) &> /dev/null &"
-    )
-    try:
-        result = run_shell(script, check=False)
-    finally:
-        (tmp_path / "stop").touch()
-    assert result.returncode == 74 and "still writing result" in result.stderr
+def test_writer_that_is_cut_off_fails_the_run(cluster, label, tmp_path):
+    script = "exec 3> {data}/result; echo half >&3; sleep 1000 &> /dev/null &"
+    options = ["--output-directory", tmp_path / "output", "--background-timeout", "0.1"]
+    result = cluster.run_pinch("run", label, *options, "bash", "-c", script, check=False)
+    assert result.returncode == 74 and "pinch output adopt" in result.stderr
     assert not (tmp_path / "output/result").exists()
 
 
-def test_background_reader_keeps_its_own_run_s_bytes(cluster, label, run_shell, tmp_path):
-    run_shell("echo patched | dd of=first conv=notrunc")
-    code = """
-        import os, sys
-        os.chdir(sys.argv[1])
+def test_background_reader_of_a_mount_keeps_its_own_bytes(cluster, tmp_path):
+    version, data = cluster.publish_files(FILES), tmp_path / "data"
+    run = ["run", version.label, "--output-directory", tmp_path / "output", "bash", "-ec"]
+    cluster.run_pinch(*run, "echo patched | dd of={data}/first conv=notrunc")
+    code = """if True:
+        import os
         for name in ("open", "closed", "deleted"):
             with open(name, "w") as file:
                 file.write(name * 1000)
         os.symlink("old", "link")
         files = [open("open"), open("deleted")]
         os.unlink("deleted")
-        if not os.fork():
-            input()
-            for file in [*files, open("closed")]:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                print(file.read() == file.name * 1000)
-            print(os.readlink("link"), open("first", "rb").read(7).decode())
+        print(flush=True)
+        input()
+        for file in [*files, open("closed")]:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            print(file.read() == file.name * 1000)
+        print(os.readlink("link"), open("first", "rb").read(7).decode())
     """
-    analysis = Analysis(
-        cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]
-    )
-    assert analysis.process.wait(TIMEOUT_SECONDS) == 0
-    run_shell(
-        "echo B > new; mv new open; echo B > closed; ln -sfn new link; echo new | dd of=first conv=notrunc"
-    )
-    assert analysis.finish(0, "\n").stdout.split() == ["True"] * 3 + ["old", "patched"]
-
-
-def test_run_that_reads_a_background_mount_fails(run_shell, tmp_path):
-    script = f"echo 10 > value; pwd; (until [ -e {tmp_path}/stop ]; do sleep 0.1; done) &> /dev/null &"
-    try:
-        path = run_shell(script).stdout.strip()
-        result = run_shell(f"echo 250000 > value; cat {path}/value", check=False)
-    finally:
-        (tmp_path / "stop").touch()
-    assert result.returncode == 69 and "the mount of another run" in result.stderr
+    with (
+        start_mount(cluster, version, tmp_path) as mount,
+        subprocess.Popen([sys.executable, "-c", code], cwd=data, text=True, **PIPES) as reader,
+    ):
+        reader.stdout.readline()
+        mount.terminate()
+        assert "stays mounted" in mount.stderr.readline()
+        mount.terminate()
+        assert mount.wait(TIMEOUT_SECONDS) == 0
+        script = "echo B > new; mv new open; echo B > closed; ln -sfn new link; echo new | dd of=first"
+        cluster.run_pinch(*run, f"cd {{data}}; {script} conv=notrunc")
+        assert reader.communicate("\n", TIMEOUT_SECONDS)[0].split() == ["True"] * 3 + ["old", "patched"]
 
 
 def test_times_and_modes_continue_in_the_next_run(run_shell):
@@ -361,6 +351,10 @@ with open("new/notes", "w") as file:
 os.fsync(descriptor)
 """
 STEPS = [
+    'os.rename("plain", "backup"); open("plain", "w").close()',
+    'os.rename("plain", "backup"); os.rename("new/third", "plain"); os.rename("backup", "new/third")',
+    'os.unlink("other"); os.rename("plain", "other"); open("plain", "w").close()',
+    'os.rename("plain", "new/third"); os.rename("new/third", "plain")',
     'os.rename("first", "backup"); open("first", "w").close()',
     'os.truncate("second", 10_000)',
     'os.rename("new", "renamed")',
@@ -372,7 +366,14 @@ DESCRIBE_TREE = "find . -type f | sort | xargs cksum"
 
 
 @pytest.mark.parametrize("steps", STEPS)
-def test_killed_mount_leaves_a_state_that_existed(cluster, label, run_shell, tmp_path, steps):
+@pytest.mark.parametrize("is_run", [False, True], ids=["mount", "run"])
+def test_killed_mount_leaves_a_state_that_existed(cluster, tmp_path, steps, is_run):
+    label = cluster.publish_files(FILES | {"plain": b"1" * 5000, "other": b"2" * 5000}).label
+
+    def run_shell(script):
+        options = ["--output-directory", tmp_path / "output", "--max-fetch", "100%"]
+        return cluster.run_pinch("run", label, *options, "sh", "-ec", f"cd {{data}}; {script}")
+
     directory, local_copy = tmp_path / "data", tmp_path / "local"
     cluster.run_pinch("export", label, local_copy)
     states = []
@@ -380,22 +381,20 @@ def test_killed_mount_leaves_a_state_that_existed(cluster, label, run_shell, tmp
         subprocess.run([sys.executable, "-c", f"import os\n{code}"], cwd=local_copy, check=True)
         states.append(subprocess.check_output(DESCRIBE_TREE, shell=True, cwd=local_copy, text=True))
     command = [*PINCH_COMMAND, "mount", label, directory, "--output-directory", tmp_path / "output"]
-    with subprocess.Popen(command, env=cluster.environment, stdout=subprocess.PIPE) as mount:
+    if is_run:
+        options = ["--mount-path", directory, "--output-directory", tmp_path / "output"]
+        command = [*PINCH_COMMAND, "run", label, *options, "sh", "-c", "echo; read line"]
+    with subprocess.Popen(command, env=cluster.environment, **PIPES) as mount:
         try:
             assert mount.stdout.readline()
-            server = max(psutil.Process(mount.pid).children(), key=has_fuse_descriptor)
+            server = get_helpers(mount)[1]
             code = f"import os\nos.chdir({str(directory)!r}){PREPARATION}{steps}\nos.kill({server.pid}, 9)"
             subprocess.run([sys.executable, "-c", code], check=True, timeout=TIMEOUT_SECONDS)
             assert mount.wait(TIMEOUT_SECONDS) == 69
         finally:
             mount.terminate()
     wait_until(lambda: not is_mounted(str(directory)))
+    assert run_shell("ls").stdout.split() == ["first", "other", "plain", "second", "sessions"]
+    cluster.run_pinch("output", "adopt", *tmp_path.glob("output/.pinch-overlay/failed-*"))
     assert run_shell(DESCRIBE_TREE).stdout in states
-    assert not (tmp_path / "output/.pinch-overlay/temporary").exists()
-
-
-def has_fuse_descriptor(process):
-    with contextlib.suppress(OSError):
-        directory = f"/proc/{process.pid}/fd"
-        return any(os.path.realpath(f"{directory}/{name}") == "/dev/fuse" for name in os.listdir(directory))
-    return False
+    assert not [path for path in (tmp_path / "output/.pinch-overlay").iterdir() if path.is_dir()]

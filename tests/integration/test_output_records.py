@@ -1,13 +1,9 @@
 """An output directory records its last writer and the versions from which its results come."""
 
 import json
-import subprocess
 import sys
 
 import pytest
-
-from pinch.worker.reports.history import create_run_id
-from tests.support.cluster import PINCH_COMMAND
 
 
 def run_command(cluster, label, directory, *arguments):
@@ -58,49 +54,91 @@ def test_resumed_run_cannot_use_another_version_of_an_input(cluster, tmp_path, f
 
 
 @pytest.fixture
-def earlier_job(cluster, tmp_path):
-    """Return a function that continues an earlier release's job, its input's label, and a later label."""
-    label, first = cluster.publish_files({"value": b"0"}).label, cluster.publish_files({"value": b"1"}).label
+def inputs(cluster, tmp_path):
+    """Return the labels of two versions of one dataset."""
+    first = cluster.publish_files({"value": b"1"}).label
     (source := tmp_path / "source").mkdir()
     (source / "value").write_text("2")
-    second = cluster.run_pinch("publish", source, first.partition("@")[0]).stdout.strip()
-
-    def run_job(input_label, history_name="state"):
-        options = ["--with", input_label, "--output-directory", tmp_path / "output"]
-        command = [*PINCH_COMMAND, "run", label, *options, "touch", "{data}/part"]
-        environment = cluster.environment | {"XDG_STATE_HOME": str(tmp_path / history_name)}
-        return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-
-    assert run_job(first).returncode == 0
-    state = json.loads((state_path := tmp_path / "output/.pinch-overlay/changes.json").read_text())
-    del state["writer_run_id"], state["input_versions"]
-    state_path.write_text(json.dumps(state))
-    return run_job, first, second
+    return first, cluster.run_pinch("publish", source, first.partition("@")[0]).stdout.strip()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record of the earlier inputs exists")
-def test_directory_of_an_earlier_release_refuses_another_input_without_the_history(earlier_job):
-    run_job, _, second = earlier_job
-    assert run_job(second, "other").returncode == 2
+def convert_to_earlier_release(directory):
+    """Keep what 820a07a records. tests/compatibility has directories that it has written."""
+    state = read_state(directory)
+    state = {name: state[name] for name in ("format_version", "version", "manifest_digest", "changes")}
+    state["changes"] = [item if "source" in item else {"path": item["path"]} for item in state["changes"]]
+    (directory / "output/.pinch-overlay/changes.json").write_text(json.dumps(state))
+    (directory / "output/.pinch-overlay/results.json").unlink(missing_ok=True)
 
 
-@pytest.mark.parametrize("has_history", [True, False])
-def test_directory_of_an_earlier_release_is_not_continued_with_another_input(earlier_job, has_history):
-    run_job, first, second = earlier_job
-    if has_history:
-        result = run_job(second)
-        assert result.returncode == 2 and f"holds results from {first}" in result.stderr
-    result = run_job(first, "state" if has_history else "other")
-    assert result.returncode == 0 and ("Check that they agree" in result.stderr) != has_history
+@pytest.mark.parametrize("is_continued", [False, True], ids=["as written", "continued without inputs"])
+def test_inputs_of_an_earlier_release_must_be_stated(cluster, tmp_path, inputs, is_continued):
+    label, (first, second) = cluster.publish_files({"value": b"0"}).label, inputs
 
+    def run_job(*options):
+        return run_command(cluster, label, tmp_path, *options, "touch", "{data}/part")[0]
 
-def test_reader_of_an_earlier_release_does_not_change_the_recorded_inputs(earlier_job, tmp_path):
-    run_job, first, second = earlier_job
-    (path,) = (tmp_path / "state").rglob("*.json")
-    record = json.loads(path.read_text())
-    record["input_versions"][second] = "0" * len(record["input_versions"].pop(first))
-    record |= {"run_id": create_run_id(), "started_at": record["started_at"] + 3600}
-    path.with_stem("9" + record["run_id"]).write_text(json.dumps(record))
-    result = run_job(second)
+    assert run_job("--with", first).returncode == 0
+    convert_to_earlier_release(tmp_path)
+    if is_continued:
+        assert run_job().returncode == 0
+    code = "import pinch, sys; open(sys.argv[1], 'w').close(); pinch.open(sys.argv[2]).listdir()"
+    handle_run, _ = run_command(cluster, label, tmp_path, sys.executable, "-c", code, "{data}/mixed", second)
+    for result in (run_job("--with", first), run_job("--with", second), handle_run):
+        assert result.returncode == 2
+        assert f"pinch output adopt {tmp_path}/output --with {first.partition('@')[0]}@N" in result.stderr
+    assert not (tmp_path / "output/mixed").exists()
+    cluster.run_pinch("output", "adopt", tmp_path / "output", "--with", first)
+    result = run_job("--with", second)
     assert result.returncode == 2 and f"holds results from {first}" in result.stderr
-    assert run_job(first).returncode == 0
+    assert run_job("--with", first).returncode == 0
+
+
+def test_adoption_refuses_inputs_that_are_unnumbered_or_contradictory(cluster, tmp_path, inputs):
+    label, (first, second) = cluster.publish_files({"value": b"0"}).label, inputs
+    run_command(cluster, label, tmp_path, "--with", first, "touch", "{data}/part")
+    name, state = first.partition("@")[0], read_state(tmp_path)
+    for reference, text in {
+        name: f"write {name}@NUMBER",
+        f"{name}@latest": f"write {name}@NUMBER",
+        f"{name}@9": "does not exist",
+        second: f"holds results from {first}",
+    }.items():
+        result = cluster.run_pinch("output", "adopt", tmp_path / "output", "--with", reference, check=False)
+        assert result.returncode and text in result.stderr
+        assert read_state(tmp_path) == state
+    cluster.run_pinch("output", "adopt", tmp_path / "output", "--with", first)
+
+
+@pytest.mark.parametrize("is_earlier_release", [False, True])
+def test_lost_replacement_is_a_deletion_only_once_it_is_confirmed(cluster, tmp_path, is_earlier_release):
+    label = cluster.publish_files({"value": b"1", "other": b"2"}).label
+    run_command(cluster, label, tmp_path, "sh", "-c", "echo new | tee {data}/value {data}/other")
+    if is_earlier_release:
+        convert_to_earlier_release(tmp_path)
+    assert run_command(cluster, label, tmp_path, "cat", "{data}/value")[0].stdout == "new\n"
+    (tmp_path / "output/value").unlink()
+    for _ in range(2):
+        result, _ = run_command(cluster, label, tmp_path, "ls", "{data}")
+        assert (result.returncode, result.stdout) == (2, "")
+        assert "lacks value:" in result.stderr and f"pinch output adopt {tmp_path}/output" in result.stderr
+    assert "count as deleted: value\n" in cluster.run_pinch("output", "adopt", tmp_path / "output").stderr
+    assert run_command(cluster, label, tmp_path, "ls", "{data}")[0].stdout == "other\n"
+    (tmp_path / "output/other").unlink()
+    assert run_command(cluster, label, tmp_path, "true")[0].returncode == 2
+
+
+def test_replacement_that_a_run_has_deleted_needs_no_confirmation(cluster, tmp_path):
+    label = cluster.publish_files({"value": b"1"}).label
+    for script in ("echo new > {data}/value", "rm {data}/value", "test ! -e {data}/value"):
+        assert run_command(cluster, label, tmp_path, "sh", "-c", script)[0].returncode == 0
+
+
+def test_killed_mount_of_an_earlier_release_is_not_continued_silently(cluster, tmp_path):
+    label = cluster.publish_files({"value": b"1"}).label
+    run_command(cluster, label, tmp_path, "touch", "{data}/marker")
+    (tmp_path / "output/.pinch-overlay/temporary").mkdir()
+    result, _ = run_command(cluster, label, tmp_path, "true")
+    assert result.returncode == 2 and f"pinch output adopt {tmp_path}/output" in result.stderr
+    cluster.run_pinch("output", "adopt", tmp_path / "output")
+    assert run_command(cluster, label, tmp_path, "ls", "{data}")[0].stdout == "marker\nvalue\n"
