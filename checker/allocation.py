@@ -2,13 +2,10 @@
 
 import contextlib
 import os
-import zlib
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from pathlib import Path
 
 import psutil
-
-SERVER_LOCK_OFFSET, DEPENDENT_LOCK_OFFSET = 1 << 32, 2 << 32
 
 
 def list_children(pid: int) -> list[int]:
@@ -33,23 +30,6 @@ def find_agent_by_stderr(stderr_path: Path) -> psutil.Process | None:
                 agents.append((process.ppid(), process))
     pids = {process.pid for _, process in agents}
     return next((process for parent_pid, process in agents if parent_pid not in pids), None)
-
-
-def list_lock_holders(directory: str, offset: int) -> list[int]:
-    """Return the processes that hold one of the record locks of a default mount path."""
-    start = str(offset + zlib.crc32(os.fsencode(directory)))
-    records = [line.split() for line in Path("/proc/locks").read_text().splitlines()]
-    return [int(fields[-4]) for fields in records if fields[-2] == start and fields[-5] == "READ"]
-
-
-def list_dependent_runs(directory: str | None, run_pids: Collection[int]) -> list[int]:
-    """Return the launchers of concurrent runs of a version, for which the mount on its default path stays."""
-    if directory is None:
-        return []
-    version_path = directory.rpartition(".")[0]  # If `directory` is a temporary path.
-    if any(pid in run_pids for pid in list_lock_holders(version_path, SERVER_LOCK_OFFSET)):
-        directory = version_path  # The run has started a successor for its killed server.
-    return list_lock_holders(directory, DEPENDENT_LOCK_OFFSET)
 
 
 class RunObserver:
@@ -108,19 +88,9 @@ class RunObserver:
         )
         self.peak_allocated_bytes = max(self.peak_allocated_bytes, total_bytes)
 
-    def is_abandoned_mount(self, directory: str) -> bool:
-        """Any mount at `directory` counts, unless its server is known to belong to another run."""
-        if f" {directory} " not in Path("/proc/mounts").read_text():
-            return False
-        for pid in list_lock_holders(directory, SERVER_LOCK_OFFSET):
-            with contextlib.suppress(psutil.Error):  # A server has its launcher's environment.
-                cache_directory = psutil.Process(pid).environ().get("PINCH_CACHE_DIR")
-                return pid in self.processes or cache_directory == str(self.cache_directory)
-        return True
-
     def list_leftovers(self, mount_point: str | None) -> list[str]:
         leftovers = [f"process {process.pid}" for process in self.list_live_processes()]
-        if mount_point and self.is_abandoned_mount(mount_point):
+        if mount_point and f" {mount_point} " in Path("/proc/mounts").read_text():
             return [*leftovers, f"mount {mount_point}"]
         for directory, _, names in os.walk(self.cache_directory):
             leftovers += [f"file {directory}/{name}" for name in names]

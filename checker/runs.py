@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from checker import analysis
-from checker.allocation import RunObserver, list_dependent_runs
+from checker.allocation import RunObserver
 from checker.commands import HANG_TIMEOUT_SECONDS, Pinch, signal_group, wait_until
 from checker.history import Event, History
 from checker.memory_limit import ANALYSIS_PREFIX, MemoryLimit
@@ -63,21 +63,6 @@ def read_operations(log_path: Path) -> list[list]:
     return [json.loads(line) for line in lines if line.endswith("\n")]
 
 
-def wait_for_dependent_runs(observer: RunObserver, mount_point: str | None) -> None:
-    """Another run excuses the remaining mount only for the HANG_TIMEOUT_SECONDS that any run may take."""
-    deadlines: dict[int, float] = {}
-    while observer.list_live_processes():
-        now = time.monotonic()
-        deadlines = {
-            pid: deadlines.get(pid, now + HANG_TIMEOUT_SECONDS)
-            for pid in list_dependent_runs(mount_point, observer.processes)
-            if pid not in observer.processes
-        }
-        if not deadlines or now > min(deadlines.values()):
-            return
-        time.sleep(SAMPLE_INTERVAL_SECONDS)
-
-
 def execute_run(
     pinch: Pinch,
     history: History,
@@ -129,7 +114,6 @@ def execute_run(
         time.sleep(SAMPLE_INTERVAL_SECONDS)
     end_time, has_hung = time.time(), launcher.poll() is None
     mount_point = start_record[3] if start_record else None
-    wait_for_dependent_runs(observer, mount_point)
     is_clean = wait_until(lambda: not observer.list_leftovers(mount_point), CLEANUP_TIMEOUT_SECONDS)
     leftovers = [] if is_clean else observer.list_leftovers(mount_point)
     if has_hung:

@@ -1,4 +1,4 @@
-"""A run leaves a reader of its mount running. If the run fails or is killed, nothing may be left."""
+"""A run's command leaves a reader of its mount running. The run waits for it, and leaves nothing."""
 
 import random
 import shlex
@@ -9,7 +9,7 @@ from checker.sessions import BUDGET_BYTES, Session
 # In the first two, the analysis exits before or during the reads.
 SHELL_SCRIPTS = {
     "early_exit": "(sleep 0.5; {reader}) & sleep 0.2",
-    "failed_analysis": "setsid {reader} & until grep -qs identity $CHECKER_LOG; do sleep 0.1; done; exit 3",
+    "failed_analysis": "{reader} & until grep -qs identity $CHECKER_LOG; do sleep 0.1; done; exit 3",
     "max_fetch": "setsid sleep 600 & {reader}; true",
     "launcher": "setsid sleep 600 & {reader} & sleep 600",
 }
@@ -24,7 +24,7 @@ def run_background_reader(load: Load, generator: random.Random) -> None:
     session.start_owner(
         *(load.pinch.executable, "run", load.herd_version, "--cache-budget", BUDGET_BYTES),
         *(limits if session.fault == "max_fetch" else ("--max-fetch", "100%")),
-        *("--mount-path", session.mount_path, "--", "sh", "-c"),
+        *("--background-timeout", "inf", "--mount-path", session.mount_path, "--", "sh", "-c"),
         SHELL_SCRIPTS[session.fault].format(reader=reader),
     )
     if session.fault != "launcher":
@@ -32,6 +32,4 @@ def run_background_reader(load: Load, generator: random.Random) -> None:
     elif session.observe_while_owner_runs(lambda: session.count_operations("identity")):
         session.owner.kill()
     session.was_injected = session.owner.poll() not in (69, 75) or bool(session.count_operations("start"))
-    if session.fault in ("early_exit", "failed_analysis"):
-        session.observe_until(lambda: session.count_operations("end") or not session.list_helpers())
     session.record_result(1)

@@ -52,26 +52,29 @@ def delete_and_read(workflow: Workflow, reader: str, expected_digest: str, resum
     workflow.record_observation("the reader's digest", digest, expected_digest)
 
 
-def delete_beside_background_reader(workflow: Workflow) -> None:
+def delete_beside_reader(workflow: Workflow, script: str, description: str, is_suspended: bool) -> None:
     digest = publish_two_versions(workflow)
-    script = "pinch run $DATASET@1 --no-prefetch -- sh -c 'sh reader.sh $PINCH_DATA &' > log 2>&1 || "
-    workflow.run_step("run", script + "{ status=$?; cat log >&2; exit $status; }")
-    delete_and_read(workflow, "a background process", digest)
-
-
-def delete_beside_suspended_reader(workflow: Workflow) -> None:
-    digest = publish_two_versions(workflow)
-    reader = workflow.random.choice(list(READERS))
-    process, ready_path = workflow.start_script(READERS[reader]), workflow.directory / "ready"
+    process, ready_path = workflow.start_script(script), workflow.directory / "ready"
     resume = partial(signal_group, process.pid, signal.SIGCONT)
     try:
         wait_until(lambda: process.poll() is not None or ready_path.exists(), HANG_TIMEOUT_SECONDS)
         if ready_path.exists():  # Other clients check the failures of admission.
-            signal_group(process.pid, signal.SIGSTOP)
-            delete_and_read(workflow, f"a suspended {reader}", digest, resume)
+            if is_suspended:
+                signal_group(process.pid, signal.SIGSTOP)
+            delete_and_read(workflow, description, digest, resume)
     finally:
         resume()
         ready_path.unlink(missing_ok=True)
         wait_until(lambda: process.poll() is not None, HANG_TIMEOUT_SECONDS)
         signal_group(process.pid)
         process.communicate()
+
+
+def delete_beside_background_reader(workflow: Workflow) -> None:
+    script = "pinch run $DATASET@1 --no-prefetch --background-timeout inf -- sh -c 'sh reader.sh {data} &'"
+    delete_beside_reader(workflow, script, "a background process", is_suspended=False)
+
+
+def delete_beside_suspended_reader(workflow: Workflow) -> None:
+    reader = workflow.random.choice(list(READERS))
+    delete_beside_reader(workflow, READERS[reader], f"a suspended {reader}", is_suspended=True)

@@ -48,7 +48,8 @@ def test_preempted_job_without_root_leaves_nothing_after_its_requeue(
                 os.kill(process_id, signal_number)
         job.communicate()
         wait_until(lambda: not cgroup.get_process_ids())
-    assert all(name.startswith("pinch-mount-") for name in os.listdir(job_directory))
+    (results_directory,) = job_directory.iterdir()  # The user's home directory is not writable.
+    results_directory.rmdir()
     assert subprocess.check_output([*command, "cat", "{data}/data.bin"], env=environment) == CONTENT
     wait_until(lambda: not os.listdir(job_directory))
 

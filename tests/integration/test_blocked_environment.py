@@ -15,7 +15,6 @@ from tests.support.waiting import TIMEOUT_SECONDS
 PRELUDE = f"""set -eu
 mkfifo environment started proceed errors
 block_environment() {{ for name in environ cmdline maps; do mount --bind environment /proc/$1/$name; done; }}
-unblock_environment() {{ umount --lazy /proc/$1/{{environ,cmdline,maps}}; : <> environment; }}
 wait_for_exit() {{ while grep -qs '^State:.[^Z]' /proc/$1/status; do sleep 0.05; done; }}
 wait_for_unmount() {{ while grep -qF " $1 " /proc/self/mountinfo; do sleep 0.05; done; }}
 start_run() {{
@@ -43,7 +42,6 @@ def run_in_namespace(cluster, directory, script):
 
 @pytest.mark.parametrize("is_older", [True, False])
 def test_run_ends_beside_an_unrelated_blocked_process(cluster, tmp_path, is_older):
-    """The run waits for the background writer, and then searches for that writer's forks."""
     start_unrelated = "sleep infinity & blocked_pid=$!; block_environment $blocked_pid"
     script = f"""{start_unrelated if is_older else ""}
         start_run {OPTIONS} -- sh -c 'echo 0 $PINCH_DATA > started; read line < proceed
@@ -51,7 +49,6 @@ def test_run_ends_beside_an_unrelated_blocked_process(cluster, tmp_path, is_olde
         {"" if is_older else start_unrelated}
         echo > proceed
         wait $run_pid; wait $reader_pid
-        {"" if is_older else "unblock_environment $blocked_pid"}
         wait_for_unmount $path; echo ended"""
     assert run_in_namespace(cluster, tmp_path, script) == "ended\n"
 
@@ -66,30 +63,23 @@ def test_killed_run_is_cleaned_up_beside_an_unrelated_blocked_process(cluster, t
     assert run_in_namespace(cluster, tmp_path, script) == "State:\tS\n"
 
 
-def test_blocked_descendant_without_marker_is_killed_once_it_is_readable(cluster, tmp_path):
-    script = f"""start_run {OPTIONS} -- bash -c 'ulimit -Sx unlimited
-            child_pid=$(sleep infinity >&- 2>&- & echo $!); echo $child_pid $PINCH_DATA > started
+@pytest.mark.parametrize("action", ["kill -KILL $run_pid", "echo > proceed"])
+def test_blocked_descendant_is_killed(cluster, tmp_path, action):
+    """The mappings of a process are read only if the run has a status to decide."""
+    script = f"""start_run {OPTIONS} --kill-background -- bash -c '
+            child_pid=$(env -i sleep infinity >&- 2>&- & echo $!); echo $child_pid $PINCH_DATA > started
             read line < proceed'
-        block_environment $child_pid
-        kill -KILL $run_pid
-        wait $reader_pid; wait_for_unmount $path
-        unblock_environment $child_pid
-        wait_for_exit $child_pid; echo killed"""
+        block_environment $child_pid; {"" if "KILL" in action else "umount /proc/$child_pid/maps"}
+        {action}
+        wait $reader_pid; wait_for_unmount $path; wait_for_exit $child_pid; echo killed"""
     assert run_in_namespace(cluster, tmp_path, script) == "killed\n"
 
 
-def test_mount_stays_for_a_blocked_descendant_without_marker(cluster, tmp_path):
-    script = f"""mkfifo result finish fork
-        start_run {OPTIONS} -- bash -c 'ulimit -Sx unlimited; exec 2>&- >&-
-            (
-                (read line < finish; cat $PINCH_DATA/value > result) &
-                echo $! $PINCH_DATA > started; read line < fork
-            ) &
-            read line < proceed'
-        block_environment $child_pid
-        echo > proceed; wait $run_pid; wait $reader_pid
-        echo > fork
-        exec 3> environment  # This waits for the search that follows the exit of the first orphan.
-        [ $(stat --file-system --format %b $path) != 0 ]  # An unused mount reports no blocks.
-        echo > finish; cat result"""
-    assert run_in_namespace(cluster, tmp_path, script) == "one"
+def test_run_is_refused_if_procfs_shows_another_pid_namespace(cluster):
+    label = cluster.publish_files({"value": b"one"}).label
+    command = [*PINCH_COMMAND, "run", label, "cat", "{data}/value"]
+    options = {"env": cluster.environment, "capture_output": True, "timeout": TIMEOUT_SECONDS}
+    result = subprocess.run(["unshare", "--pid", "--fork", *command], **options)
+    assert result.returncode == 75 and b"--mount-proc" in result.stderr
+    result = subprocess.run(["unshare", "--pid", "--fork", "--mount-proc", *command], **options)
+    assert result.stdout == b"one"

@@ -1,347 +1,266 @@
-"""Concurrent runs of one version follow each other's stored paths, and survive each other's faults."""
+"""Runs of one version have one path and share nothing else, so each gets the answer of its own local copy."""
 
-import contextlib
 import os
+import random
 import re
-import shlex
+import shutil
+import signal
 import subprocess
 import sys
-from pathlib import Path
+import textwrap
+import zlib
 
-import psutil
+import h5py
+import numpy as np
 import pytest
 
-from pinch.worker.mount.mountpoint import is_mounted
-from pinch.worker.mount.processes import read_start_time
-from tests.integration.test_default_paths import (  # noqa: F401
-    finish_run,
-    start_run,
-    start_shell_run,
-    start_standing_worker,
-)
-from tests.libraries.test_mount_lifetime import list_agents
+from checker.allocation import RunObserver
+from pinch.common.system.procfs import read_process_file
 from tests.support.cluster import PINCH_COMMAND
-from tests.support.runs import Analysis
-from tests.support.trees import create_random_bytes
-from tests.support.users import USER_ID, create_user_prefix
+from tests.support.jobs import USERS_WITH_NAMESPACES, RunFactory, run_job, suspend_process
+from tests.support.runs import Analysis, write_script
+from tests.support.trees import create_random_bytes, write_tree
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
-SIGNAL = create_random_bytes(3 << 20, 0)
-# It prints {data}, and then the result of each line of Python. An empty line ends it.
-INTERPRETER = """
-import mmap, os, shutil, sys, zlib
-from pathlib import Path
-data = Path(sys.argv[1])
-print(data, flush=True)
-while line := input():
-    try:
-        print(repr(eval(line)), flush=True)
-    except OSError as error:
-        print(type(error).__name__, flush=True)
-"""
-
-
-@pytest.fixture
-def label(cluster):
-    files = {"value": b"one", "other": b"two", "signal": SIGNAL, "array/0": b"0", "array/1": b"1"}
-    return cluster.publish_files(files).label
-
-
-class InteractiveRun:
-    def __init__(self, cluster, label, directory, options=()):
-        directory.mkdir()
-        options = ["--output-directory", directory / "output", *options]
-        self.analysis = Analysis(cluster, label, INTERPRETER, directory, options, ["{data}"])
-        self.path = self.analysis.process.stdout.readline().strip()
-
-    def evaluate(self, expression):
-        print(expression, file=self.analysis.process.stdin, flush=True)
-        return self.analysis.process.stdout.readline().strip()
-
-    def finish(self, expected_status=0):
-        return self.analysis.finish(expected_status, "\n")
-
-    def kill_server(self):
-        server = self.analysis.get_children()[1]
-        server.kill()
-        wait_until(lambda: read_start_time(server.pid) is None)
-
-
-@pytest.fixture
-def start_interactive(cluster, label, tmp_path):
-    runs = []
-
-    def start_next(*options):
-        runs.append(InteractiveRun(cluster, label, tmp_path / str(len(runs)), options))
-        return runs[-1]
-
-    yield start_next
-    for run in runs:
-        run.analysis.process.kill()
-
-
-@pytest.mark.parametrize("has_ended", [False, True])
-def test_stored_path_is_read_with_the_run_s_own_budget(start_interactive, has_ended):
-    first, second = start_interactive("--max-fetch", "1MiB"), start_interactive("--max-fetch", "100%")
-    for run in (first, second):
-        run.evaluate("(data / 'result').write_text('new')")
-    if has_ended:
-        first.finish()
-    stored = f"Path({first.path!r}).resolve()"
-    assert second.evaluate(f"len(({stored} / 'signal').read_bytes())") == str(len(SIGNAL))
-    mapping = f"mmap.mmap(os.open({stored} / 'signal', 0), 0, access=mmap.ACCESS_READ)"
-    assert second.evaluate(f"{mapping}[-8:]") == repr(SIGNAL[-8:])
-    assert second.evaluate(f"sorted(os.listdir({stored} / 'array'))") == "['0', '1']"
-    assert second.evaluate(f"({stored} / 'array/2').exists()") == "False"
-    assert second.finish().report["distinct_bytes_read"] >= len(SIGNAL)
-    if not has_ended:
-        assert first.finish().report["distinct_bytes_read"] < 1 << 20
-
-
-@pytest.mark.parametrize("writer_index", [0, 1])
-@pytest.mark.parametrize(
-    "change, access",
-    [
-        ("(data / 'value').write_text('ONE')", "(stored / 'value').read_text()"),
-        ("os.pwrite(os.open(data / 'signal', os.O_RDWR), b'x', 9)", "open(stored / 'signal', 'rb').read(1)"),
-        ("os.unlink(data / 'array/0')", "(stored / 'array/0').is_file()"),
-        ("os.unlink(data / 'array/0')", "open(stored / 'array/0')"),
-        ("os.rename(data / 'array', data / 'moved')", "(stored / 'array/0').is_file()"),
-        ("(data / 'array/2').touch()", "(stored / 'array/2').is_file()"),
-        ("(data / 'array/2').touch()", "os.listdir(stored / 'array')"),
-        ("os.rename(data / 'array', data / 'moved')", "open(stored / 'moved/0')"),
-        ("os.unlink(data / 'value'), os.symlink('other', data / 'value')", "open(stored / 'value')"),
-    ],
+SIGNAL = create_random_bytes(12 << 20, 0)
+FILES = {"value": b"one", "other": b"two", "signal": SIGNAL, "array/0": b"0", "array/1": b"1"}
+CHANGES = [
+    "(data / 'value').write_text('changed')",
+    "os.pwrite(os.open(data / 'signal', os.O_RDWR), b'x', 0)",
+    "mmap.mmap(os.open(data / 'signal', os.O_RDWR), 4096).write(b'mapped')",
+    "os.truncate(data / 'signal', 5)",
+    "os.unlink(data / 'array/0')",
+    "(data / 'array/2').write_text('new')",
+    "os.rename(data / 'array', data / 'moved')",
+    "shutil.rmtree(data / 'array')",
+    "os.unlink(data / 'value'), os.symlink('other', data / 'value')",
+]
+# Listings, attributes, contents and absences, and what was opened or mapped before the change.
+OPEN_FILES = (
+    "globals().update(descriptor=(number := os.open(stored / 'signal', 0)), "
+    "mapping=mmap.mmap(number, 4096, access=mmap.ACCESS_READ))"
 )
-def test_stored_path_to_a_changed_entry_fails_the_run(start_interactive, writer_index, change, access):
-    runs = first, second = start_interactive(), start_interactive()
-    first.evaluate(access.replace("stored", "data"))  # It fills the kernel's caches.
-    runs[writer_index].evaluate(change)
-    first.evaluate(access.replace("stored", "data"))
-    second.evaluate(access.replace("stored", f"Path({first.path!r})"))
-    assert "the mount of another run" in second.finish(69).stderr
-    first.finish()
+DESCRIBE_TREE = (
+    "sorted((str(path.relative_to(stored)), path.is_file() and"
+    " (path.stat().st_size, path.open('rb').read(9))) for path in stored.rglob('*')),"
+    " os.pread(descriptor, 9, 0), mapping[:5],"
+    " [(stored / name).exists() for name in ('array/0', 'array/2', 'moved/0')]"
+)
 
 
+@pytest.fixture(scope="module")
+def label(cluster):
+    return cluster.publish_files(FILES).label
+
+
+@pytest.fixture
+def start_run(cluster, label, tmp_path):
+    with RunFactory(cluster, label, tmp_path) as factory:
+        yield factory
+
+
+def describe_local_copy(directory, change):
+    names = {"data": (data := write_tree(directory, FILES)), "stored": data}
+    exec("import mmap, os, shutil", names)
+    for expression in (OPEN_FILES, change):
+        eval(expression, names)
+    description = repr(eval(DESCRIBE_TREE, names))
+    os.close(names["descriptor"])
+    shutil.rmtree(directory)
+    return description
+
+
+@pytest.mark.parametrize("change", CHANGES)
 @pytest.mark.parametrize("writer_index", [0, 1])
-def test_change_to_a_file_that_is_open_under_a_stored_path_fails_the_run(start_interactive, writer_index):
-    runs = first, second = start_interactive(), start_interactive()
-    second.evaluate(f"os.open('{first.path}/signal', 0)")
-    runs[writer_index].evaluate("os.pwrite(os.open(data / 'signal', os.O_RDWR), b'x', 9)")
-    second.finish(69)
-    first.finish()
+def test_stored_path_shows_each_run_only_its_own_changes(start_run, tmp_path, change, writer_index):
+    runs = [start_run(), start_run()]
+    for run, other in (runs, runs[::-1]):
+        run.evaluate(f"globals().update(stored=Path({other.path!r}).resolve())")
+        run.evaluate(OPEN_FILES)
+        run.evaluate(DESCRIBE_TREE)  # It fills the kernel's caches.
+    writer, reader = runs.pop(writer_index), runs[0]
+    writer.evaluate(change)
+    unchanged = describe_local_copy(tmp_path / "local", "None")
+    assert writer.evaluate(DESCRIBE_TREE) == describe_local_copy(tmp_path / "local", change) != unchanged
+    assert reader.evaluate(DESCRIBE_TREE) == unchanged
+    writer.finish()
+    assert reader.evaluate(DESCRIBE_TREE) == unchanged
+    assert reader.finish().report["output_directory"] is None
 
 
-def test_temporary_path_leads_to_the_version_in_a_later_run(start_interactive):
-    first, second = start_interactive(), start_interactive()
-    second.finish()
-    first.finish()
-    third = start_interactive()
-    assert third.evaluate(f"open('{second.path}/value').read()") == "'one'"
-    third.finish()
+def test_stored_path_is_read_with_the_run_s_own_limit(start_run):
+    first, second = start_run("--max-fetch", "1MiB"), start_run("--max-fetch", "100%")
+    assert second.evaluate(f"len(Path('{first.path}/signal').read_bytes())") == str(len(SIGNAL))
+    assert second.finish().report["distinct_bytes_read"] >= len(SIGNAL)
+    assert first.finish().report["distinct_bytes_read"] < 1 << 20
 
 
-@pytest.mark.parametrize("has_followed", [False, True])
-def test_killed_server_fails_only_its_own_run(start_interactive, has_followed):
-    first, second, third = start_interactive(), start_interactive(), start_interactive()
-    if has_followed:
-        second.evaluate(f"os.open('{first.path}/value', 0)")
-    first.kill_server()
-    first.finish(69)
-    assert third.evaluate(f"open('{first.path}/other').read()") == "'two'"
-    second.finish()
-    assert third.evaluate(f"open('{first.path}/value').read()") == "'one'"
-    third.finish()
-    wait_until(lambda: not any(os.path.exists(run.path) for run in (first, second, third)))
-
-
-def test_killed_server_of_a_temporary_path_fails_the_runs_that_have_used_it(start_interactive):
-    first, second, third = start_interactive(), start_interactive(), start_interactive()
-    third.evaluate(f"os.open('{second.path}/value', 0)")
-    second.kill_server()
-    assert "was then killed" in third.finish(69).stderr
-    second.finish(69)
-    first.finish()
-
-
-def test_new_run_finds_a_stored_path_beside_a_run_without_a_server(start_interactive):
-    first = start_interactive()
-    first.kill_server()
-    second = start_interactive()
-    assert second.evaluate(f"open('{first.path}/value').read()") == "'one'"
-    second.finish()
-    first.finish(69)
-    third = start_interactive()
-    assert third.evaluate(f"open('{first.path}/value').read()") == "'one'"
-    third.finish()
-
-
-def test_new_run_starts_beside_a_namespace_without_a_server(label, start_run):  # noqa: F811
-    prefix = create_user_prefix(has_user_namespaces=True)
-    first, path = start_run(prefix, label, 'echo "$PINCH_DATA"; read line')
-    for process in psutil.Process(first.pid).children(recursive=True):
-        with contextlib.suppress(OSError):
-            if any(os.readlink(entry) == "/dev/fuse" for entry in os.scandir(f"/proc/{process.pid}/fd")):
-                process.kill()
-    second, _ = start_run(prefix, label, f"echo; read line; cat {path}/value")
-    assert finish_run(second) == ["one"]
-    first.communicate("\n", timeout=TIMEOUT_SECONDS)
-    assert first.returncode == 69
-
-
-def test_listing_by_a_new_process_fails_no_run(start_interactive):
-    first, second = start_interactive(), start_interactive()
-    first.evaluate("(data / 'value').write_text('ONE'), (data / 'result').touch()")
-    for _ in range(2):
-        for command in (["du"], ["find"], ["ls", "-lR"]):
-            subprocess.run([*command, first.path], check=True, stdout=subprocess.DEVNULL)
-        subprocess.run(["cat", f"{first.path}/other"], check=True)
-        if first.analysis.process.poll() is None:
-            first.finish()
-    second.finish()
-
-
-@pytest.mark.parametrize("has_ended", [False, True])
-@pytest.mark.parametrize("change", ["(data / 'value').write_text('ONE')", "os.unlink(data / 'value')"])
-def test_standing_worker_passes_on_no_changes_of_a_concurrent_run(start_interactive, change, has_ended):
-    first, second = start_interactive(), start_interactive()
-    first.evaluate(f"{change}, (data / 'value').exists()")
-    if has_ended:
-        first.finish()
-    subprocess.run(["cat", f"{first.path}/value"], check=False)
-    assert "a process outside any run" in second.finish(69).stderr
-    if not has_ended:
-        first.finish()
-
-
-def test_standing_worker_passes_on_no_changes_in_an_open_file(start_interactive):
-    first = start_interactive()
-    first.evaluate("(data / 'result').write_text('first')")
-    code = """import os, sys
-file = os.open(sys.argv[1], 0)
-for _ in sys.stdin: print(os.pread(file, 9, 0), flush=True)"""
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([sys.executable, "-c", code, f"{first.path}/result"], text=True, **pipes) as worker:
-
-        def read_file():
-            print(file=worker.stdin, flush=True)
-            assert worker.stdout.readline() == "b'first'\n"
-
-        read_file()
-        first.finish()
-        read_file()
-        second = start_interactive()
-        read_file()
-        assert "a process outside any run" in second.finish(69).stderr
-
-
-def test_later_run_leaves_a_standing_reader_its_mount(cluster, label, tmp_path):
-    """A replacement would hide files from a tree walk meanwhile, and charge the reader to the later run."""
-    with start_standing_worker() as read_file:
-        first, path = start_shell_run(cluster, label, tmp_path / "first")
-        assert read_file(f"{path}/value") == "one"
-        first.finish(text="\n")
-        device = os.stat(path).st_dev
-        assert read_file(f"{path}/other") == "two"
-        second, second_path = start_shell_run(cluster, label, tmp_path / "second")
-        assert second_path != path and os.stat(path).st_dev == device
-        assert read_file(f"{path}/array/1") == "1"
-        second.finish(text="\n")
-    wait_until(lambda: not (is_mounted(path) or os.path.exists(path)))
-
-
-def test_mount_is_lazily_unmounted_without_root(cluster, label, on_node, job_directory):
-    (job_directory / "job.sh").write_text(
-        f"""mkfifo requests replies
-        {shlex.quote(sys.executable)} -c 'while path := input(): print(open(path).read(), flush=True)' \\
-            < requests > replies &
-        exec 3> requests 4< replies
-        for index in 1 2; do
-            {shlex.join(PINCH_COMMAND)} run {label} -- sh -c 'echo $PINCH_DATA | tee path
-                echo $PINCH_DATA/value >&3; head -1 <&4'
-        done
-        fusermount3 -uz $(cat path); echo $(cat path)/other >&3; head -1 <&4; echo >&3; wait"""
-    )
-    job_directory.chmod(0o777)
-    (config := job_directory / "client.toml").write_bytes(
-        Path(cluster.environment["PINCH_CONFIG"]).read_bytes()
-    )
-    environment = cluster.environment | {"PINCH_CONFIG": str(config)}
-    environment |= dict.fromkeys(("HOME", "XDG_STATE_HOME", "PINCH_CACHE_DIR", "TMPDIR"), str(job_directory))
-    command = [*on_node, *create_user_prefix(has_user_namespaces=False), "sh", "-e", "job.sh"]
-    command[command.index("--wd") : command.index("--wd") + 1] = ["env", "-C", job_directory]
-    lines = subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_SECONDS).split()
-    assert lines == [lines[0], "one", lines[2], "one", "two"] and "/pinch-mounts-65534/" in lines[0]
-    assert lines[2].startswith(f"{lines[0]}-")
-
-
-def test_ended_run_s_mount_starts_no_agent_for_df_or_a_concurrent_run(start_interactive):
-    """A shared agent would count it as one of its runs."""
-    first, second = start_interactive(), start_interactive()
-    first.evaluate("(data / 'result').touch()")
-    server = first.analysis.get_children()[1]
-    first.finish()
-    subprocess.run(["stat", "--cached=never", first.path], check=True)
-    assert second.evaluate(f"open('{first.path}/array/1').read()") == "'1'"
-    assert not list_agents(server)
-    second.finish()
-
-
-def test_process_with_an_empty_environment_belongs_to_its_run(start_interactive):
-    first, second = start_interactive(), start_interactive()
-    second.evaluate(f"os.system('env -i /bin/touch {first.path}/result')")
-    second.finish(69)
-    assert first.evaluate("(data / 'result').exists()") == "False"
-    first.finish()
-
-
-def test_kill_of_an_ended_run_s_server_leaves_no_registration(cluster, label, start_interactive):
-    """A batch system kills what a job leaves."""
-    first, second = start_interactive(), start_interactive()
-    server = first.analysis.get_children()[1]
-    first.finish()
-    server.kill()
-    wait_until(lambda: read_start_time(server.pid) is None)
-    assert second.evaluate(f"open('{first.path}/value').read()") == "'one'"
-    second.finish()
-    wait_until(lambda: not cluster.run_pinch("delete", label, check=False).returncode, "the deletion")
-
-
-def test_find_lists_a_namespace_s_mount_from_outside(label, on_node, start_run):  # noqa: F811
-    process, path = start_run(create_user_prefix(has_user_namespaces=True), label, "echo {data}; read line")
-    as_user = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
-    output = subprocess.check_output(
-        [*on_node, *as_user, "env", "-C", "/", "find", path, "-name", "value"], text=True
-    )
-    finish_run(process)
-    assert output == f"{path}/value\n"
-
-
-def test_nested_run_s_remaining_server_keeps_no_log_open_in_the_outer_mount(
-    cluster, label, start_interactive, tmp_path
-):
-    outer_label = cluster.publish_files({"notes": b""}).label
-    nested = f"{shlex.join(PINCH_COMMAND)} run {label} -- sh -c 'echo; read line' 2> $PINCH_DATA/log"
-    outer = Analysis(
-        cluster,
-        outer_label,
-        f"import os; os.system({nested!r})",
-        tmp_path,
-        ["--output-directory", tmp_path / "output"],
-        [],
-    )
-    outer.process.stdout.readline()
-    other = start_interactive()
-    outer.finish(0, "\n")
-    assert label in (tmp_path / "output/log").read_text()
+def test_continued_run_reads_its_earlier_output_under_a_stored_path(cluster, label, start_run, tmp_path):
+    run = ["run", label, "--output-directory", tmp_path / "output", "sh", "-c"]
+    cluster.run_pinch(*run, "echo early > {data}/result; rm {data}/value; echo {data} > {data}/stored_path")
+    other = start_run()
+    script = "cd $(cat {data}/stored_path); cat result; test ! -e value"
+    assert cluster.run_pinch(*run, script).stdout == "early\n"
     other.finish()
 
 
-@pytest.mark.parametrize("has_namespace", [False, True])
-def test_path_adds_only_letters_digits_and_hyphens_to_the_name(label, start_run, has_namespace):  # noqa: F811
-    """Perl expands `@1` in a string, and analyses cut a path at its first dot to name a result."""
-    prefix = create_user_prefix(has_user_namespaces=True) if has_namespace else []
-    runs = [start_run(prefix, label, "echo {data}; read line") for _ in range(2)]
-    for run, _ in runs:
-        finish_run(run)
-    assert [path for _, path in runs if not re.fullmatch("[a-z0-9/-]+", path)] == []
+@pytest.mark.parametrize("victim", ["launcher", "agent", "server", "supervisor", "analysis", "whole job"])
+def test_kill_of_a_run_leaves_the_others_their_answer_and_budget(start_run, victim):
+    options = ["--cache-budget", "4MiB", "--max-fetch", "100%"]
+    first, second = start_run(*options), start_run(*options)
+    first.evaluate("(data / 'value').write_text('ONE'), os.pwrite(os.open(data / 'signal', 2), b'x', 0)")
+    descriptor = second.evaluate(f"os.open('{first.path}/signal', 0)")
+    agent, server, analysis = first.analysis.get_children()
+    processes = {"launcher": first.analysis.process, "agent": agent, "server": server, "analysis": analysis}
+    processes["supervisor"] = first.analysis.get_supervisor()
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for process in processes.values() if victim == "whole job" else [processes[victim]]:
+            os.kill(process.pid, number)
+    third = start_run()
+    first.analysis.process.communicate("\n", timeout=TIMEOUT_SECONDS)
+    expected_status = {"agent": 69, "server": 69, "supervisor": 69, "analysis": 137}.get(victim, -9)
+    assert first.analysis.process.returncode == expected_status
+    assert second.evaluate(f"zlib.crc32(os.pread({descriptor}, 1 << 30, 0))") == str(zlib.crc32(SIGNAL))
+    observer = RunObserver(second.analysis.process.pid, second.analysis.temporary_directory)
+    for _ in range(5):  # Each sample finds one more generation of descendants.
+        observer.sample_allocation()
+    assert 0 < observer.peak_allocated_bytes <= 4 << 20
+    for run in (second, third):
+        expression = f"Path('{first.path}/value').read_text(), open('{first.path}/signal', 'rb').read(4)"
+        assert run.evaluate(expression) == repr(("one", SIGNAL[:4]))
+        run.finish()
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["agent", "server"])
+def test_run_that_waits_for_a_suspended_helper_blocks_no_other(start_run, index):
+    first, second = start_run(), start_run()
+    children = second.analysis.get_children()
+    second.evaluate(f"os.path.exists('{first.path}/array/0')")
+    suspend_process(children[index])
+    try:
+        expression = "(data / 'array/absent').exists(), os.pread(os.open(data / 'signal', 0), 8, 9 << 20)"
+        print(expression, file=second.analysis.process.stdin, flush=True)
+        wait_until(lambda: read_process_file(children[2].pid, "wchan") == b"request_wait_answer")
+        for run in (first, start_run()):
+            assert run.evaluate("os.mkdir(data / 'array/absent') or (data / 'value').read_text()") == "'one'"
+            run.finish()
+    finally:
+        children[index].resume()
+    assert second.analysis.process.stdout.readline().strip() == repr((False, SIGNAL[9 << 20 :][:8]))
+    second.finish()
+
+
+def test_failed_page_fault_in_a_pool_ends_only_its_own_run(cluster, label, start_run, tmp_path):
+    first = start_run()
+    code = """
+        import mmap, multiprocessing, os, sys, zlib
+        def compute_checksum(path):
+            return zlib.crc32(mmap.mmap(os.open(path, 0), 0, access=mmap.ACCESS_READ))
+        multiprocessing.get_context("fork").Pool(1).map(compute_checksum, [sys.argv[1]])
+    """
+    options = ["--max-fetch", "4MiB", "--stall-timeout", "1"]
+    Analysis(cluster, label, code, tmp_path, options, [f"{first.path}/signal"]).finish(69)
+    assert first.evaluate("(data / 'value').read_text()") == "'one'"
+    first.finish()
+
+
+def test_lazy_unmount_inside_a_run_fails_only_that_run(start_run):
+    first, second = start_run(), start_run()
+    assert first.evaluate("os.system(f'umount -l {data}')") == "0"
+    first.finish(69)
+    assert second.evaluate("(data / 'value').read_text()") == "'one'"
+    second.finish()
+
+
+# Each step changes the version, and reads it back through the path that another task has stored.
+ARRAY_TASK = """
+    import os, sys
+    import h5py
+    data, index, virtual_path = sys.argv[1], int(sys.argv[2]), sys.argv[3]
+    for step in range(4):
+        with h5py.File(f"{data}/raw.h5", "r+") as file:
+            file["signal"][step::4] += index
+        with open(f"{data}/log", "a") as file:
+            print(index, step, file=file)
+        with h5py.File(virtual_path) as file:
+            stored = os.path.dirname(file["signal"].virtual_sources()[0].file_name)
+            total = file["signal"][:].sum()
+        print(total, sorted(os.listdir(stored)), repr(open(f"{stored}/log").read()), flush=True)
+        sys.stdin.readline()
+"""
+STORE_PATH = """
+import sys, h5py
+layout = h5py.VirtualLayout((100_000,), "i8")
+layout[:] = h5py.VirtualSource(f"{sys.argv[1]}/raw.h5", "signal", (100_000,))
+with h5py.File(sys.argv[2], "w") as file:
+    file.create_virtual_dataset("signal", layout, fillvalue=0)
+"""
+
+
+@pytest.mark.parametrize("victim", ["process group", "server"])
+def test_job_array_gives_the_local_answers_although_a_task_is_killed(cluster, tmp_path, victim):
+    (source := tmp_path / "source").mkdir()
+    with h5py.File(source / "raw.h5", "w") as file:
+        file["signal"] = np.arange(100_000)
+    label, virtual_path, tasks = cluster.publish_directory(source).label, tmp_path / "virtual.h5", []
+    cluster.run_pinch("run", label, sys.executable, "-c", STORE_PATH, "{data}", virtual_path)
+    for index in range(6):
+        (directory := tmp_path / str(index)).mkdir()
+        options, arguments = ["--output-directory", directory / "output"], ["{data}", index, virtual_path]
+        tasks.append(Analysis(cluster, label, ARRAY_TASK, directory, options, arguments))
+    outputs = [task.process.stdout.readline() for task in tasks]
+    if victim == "server":
+        tasks[0].get_children()[1].kill()
+    else:
+        os.killpg(tasks[0].process.pid, signal.SIGKILL)
+    generator = random.Random(0)
+    for _ in range(3):
+        suspended_index, *indexes = generator.sample(range(1, 6), 5)
+        os.killpg(tasks[suspended_index].process.pid, signal.SIGSTOP)
+        for index in (*indexes, suspended_index):
+            os.killpg(tasks[index].process.pid, signal.SIGCONT)
+            print(file=tasks[index].process.stdin, flush=True)
+            outputs[index] += tasks[index].process.stdout.readline()
+    tasks[0].process.communicate(timeout=TIMEOUT_SECONDS)
+    assert tasks[0].process.returncode == (69 if victim == "server" else -signal.SIGKILL)
+    for index in range(1, 6):
+        tasks[index].finish(0, "\n")
+        local = shutil.copytree(source, tmp_path / f"local-{index}")
+        subprocess.run([sys.executable, "-c", STORE_PATH, local, tmp_path / "local.h5"], check=True)
+        command = [
+            sys.executable,
+            write_script(tmp_path, ARRAY_TASK),
+            local,
+            str(index),
+            tmp_path / "local.h5",
+        ]
+        assert outputs[index] == subprocess.check_output(command, stdin=subprocess.DEVNULL, text=True)
+        assert (tmp_path / f"{index}/output/log").read_text() == (local / "log").read_text()
+
+
+def test_first_runs_of_a_version_start_at_the_same_time(cluster, label):
+    """Each may create the sentinel, or replace the directories of a run without a namespace."""
+    cluster.run_pinch(
+        "run", label, "true", environment=cluster.environment | {"PINCH_MOUNT_NAMESPACE": "off"}
+    )
+    command = [*PINCH_COMMAND, "run", label, "sh", "-c", "echo {data}; read line; cat {data}/value"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    runs = [subprocess.Popen(command, env=cluster.environment, text=True, **pipes) for _ in range(8)]
+    assert len({run.stdout.readline() for run in runs}) == 1
+    assert [(run.communicate("\n", TIMEOUT_SECONDS)[0], run.returncode) for run in runs] == [("one", 0)] * 8
+
+
+@pytest.mark.parametrize("user", USERS_WITH_NAMESPACES)
+def test_each_kind_of_user_has_concurrent_runs(cluster, label, on_node, job_directory, user):
+    script = textwrap.dedent(f"""
+        for name in first second third; do
+            BEFORE="echo $name > {{data}}/value" AFTER='cat $(cat first.path)/value' \\
+                hold_run $name {label} --output-directory $name
+        done
+        kill -KILL $(cat first.pid)
+        end_run second; end_run third; cat second/value; sort -u *.path
+    """)
+    *words, path = run_job(cluster, on_node, job_directory, user, script).stdout.split()
+    assert words == ["second", "second:0", "third", "third:0", "second"]
+    # Perl expands `@1` in a string, and analyses cut a path at its first dot to name a result.
+    assert re.search(r"/pinch-\d+/[a-z0-9-]+/mount/data$", path)

@@ -1,20 +1,32 @@
 """{data} names one version, is the same in its next run, and one run can mount several datasets."""
 
-import contextlib
 import os
-import shlex
-import subprocess
-import sys
-from pathlib import Path
+import re
+import shutil
+import tempfile
 
+import psutil
 import pytest
 
-from tests.support.cluster import PINCH_COMMAND
+from tests.support.jobs import (
+    USER_WITHOUT_NAMESPACES,
+    USERS_WITH_NAMESPACES,
+    RunFactory,
+    has_exited,
+    run_job,
+    suspend_process,
+)
 from tests.support.runs import Analysis
-from tests.support.users import USER_ID, create_user_prefix
-from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+from tests.support.users import USER_ID
+from tests.support.waiting import wait_until
 
-READ_TWICE = 'realpath "$PINCH_DATA"; read line; cat {data}/value; ls {data}'
+ALL_USERS = [*USERS_WITH_NAMESPACES, USER_WITHOUT_NAMESPACES]
+NO_NAMESPACE = {"PINCH_MOUNT_NAMESPACE": "off"}
+
+
+@pytest.fixture
+def label(cluster):
+    return cluster.publish_files({"value": b"one\n"}).label
 
 
 def publish_value(cluster, directory, content, *arguments):
@@ -23,82 +35,105 @@ def publish_value(cluster, directory, content, *arguments):
     return cluster.publish_directory(directory, *arguments).label
 
 
-@pytest.fixture
-def start_run(cluster, on_node, job_directory):
-    job_directory.chmod(0o777)
-    config = job_directory / "client.toml"
-    config.write_bytes(Path(cluster.environment["PINCH_CONFIG"]).read_bytes())
-    environment = cluster.environment | {"PINCH_CONFIG": str(config)}
-    environment |= dict.fromkeys(("HOME", "XDG_STATE_HOME", "PINCH_CACHE_DIR", "TMPDIR"), str(job_directory))
-
-    def start_process(prefix, label, script):
-        command = [*on_node, *prefix, *PINCH_COMMAND, "run", label, "--", "sh", "-ec", script]
-        command[command.index("--wd") :] = ["env", "-C", job_directory, *command[command.index("--wd") + 1 :]]
-        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-        process = subprocess.Popen(command, env=environment, text=True, **pipes)
-        return process, process.stdout.readline().strip()
-
-    return start_process
+@pytest.mark.parametrize("user", ALL_USERS)
+def test_path_names_one_version(cluster, label, on_node, job_directory, user):
+    second = cluster.publish_files({"value": b"second\n"}, label.partition("@")[0]).label
+    script = f"""export AFTER='cat {{data}}/value; test $(realpath {{data}}) = $PINCH_DATA'
+        hold_run first {label}; hold_run second {second}; end_run first; end_run second
+        hold_run third {label}; end_run third
+        cat first.path second.path third.path; grep -c $PINCH_MOUNT_ROOT /proc/mounts || true"""
+    *words, first_path, second_path, third_path, mount_count = run_job(
+        cluster, on_node, job_directory, user, script
+    ).stdout.split()
+    assert words == ["one", "first:0", "second", "second:0", "one", "third:0"] and mount_count == "0"
+    assert first_path == third_path != second_path
+    assert re.search(rf"/pinch-\d+/{label.replace('@', '-v')}-[0-9a-f]{{12}}/mount/data$", first_path)
 
 
-def finish_run(process):
-    stdout, stderr = process.communicate("\n", timeout=TIMEOUT_SECONDS)
-    assert process.returncode == 0, stderr
-    return stdout.split()
+@pytest.mark.parametrize("user", ALL_USERS)
+def test_write_beside_the_mount_lasts_or_fails(cluster, label, on_node, job_directory, user):
+    script = f"""path=$(pinch run {label} -- sh -c 'echo result > $PINCH_DATA.csv && echo $PINCH_DATA.csv') ||
+        exit 0; cat $path"""
+    result = run_job(cluster, on_node, job_directory, user, script)
+    if user == USER_WITHOUT_NAMESPACES:
+        assert result.stdout == "result\n"
+    else:
+        assert result.stdout == "" and "Read-only file system" in result.stderr
 
 
-@pytest.mark.parametrize("is_root", [True, False])
-def test_path_names_one_version_for_every_process(cluster, tmp_path, on_node, start_run, is_root):
-    """The user has no passwd entry, so fusermount3 fails and the run needs a namespace."""
-    first = publish_value(cluster, tmp_path / "source", b"one\n")
-    name = first.partition("@")[0]
-    second = publish_value(cluster, tmp_path / "source", b"second\n", name)
-    prefix = [] if is_root else create_user_prefix(has_user_namespaces=True)
-    nested = f"{shlex.join(PINCH_COMMAND)} run {name} -- sh -c 'cat $PINCH_DATA/value $0/value' $PINCH_DATA"
-    runs = [
-        start_run(prefix, first, f"touch {{data}}/written; {READ_TWICE}; {nested}"),
-        start_run(prefix, first, READ_TWICE),
-        start_run(prefix, second, READ_TWICE),
-    ]
-    paths = [path for _, path in runs]
-    assert len(set(paths)) == 3
-    as_user = [] if is_root else ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
-    outside = subprocess.check_output(
-        [*on_node, *as_user, "cat", *(f"{path}/value" for path in paths)], text=True
+def test_without_namespaces_a_second_run_is_refused_with_the_remedy(cluster, label, on_node, job_directory):
+    script = f"""pinch doctor > doctor.log; hold_run first {label}; cat $(cat first.path)/value
+        pinch run {label} true 2> refusal || echo $?
+        eval pinch run {label} $(grep -o -- '--mount-path "[^"]*"' refusal) -- cat {{data}}/value
+        end_run first; pinch run {label} -- cat {{data}}/value"""
+    output = run_job(cluster, on_node, job_directory, USER_WITHOUT_NAMESPACES, script).stdout
+    assert output.split() == ["one", "75", "one", "first:0", "one"]
+    assert re.search(
+        r"warning Mount namespaces: .* 75\n.*--mount-path", (job_directory / "doctor.log").read_text()
     )
-    assert outside.split() == ["one", "one", "second"]
-    outputs = [finish_run(process) for process, _ in reversed(runs)][::-1]
-    assert outputs == [["one", "value", "written", "one", "one"], ["one", "value"], ["second", "value"]]
-    assert not any(map(os.path.exists, paths))
-    process, path = start_run(prefix, first, READ_TWICE)
-    assert finish_run(process) == ["one", "value"]
-    assert path == paths[0] and f"/{first.replace('@', '-v')}-" in path
 
 
-@pytest.mark.parametrize("is_root", [True, False])
-def test_write_beside_the_mount_lasts_or_fails(cluster, tmp_path, start_run, is_root):
-    label = publish_value(cluster, tmp_path / "source", b"one\n")
-    prefix = [] if is_root else create_user_prefix(has_user_namespaces=True)
-    script = 'realpath "$PINCH_DATA"; read line; if echo result > "$PINCH_DATA.csv"; then echo written; fi'
-    process, path = start_run(prefix, label, script)
-    assert finish_run(process) == ["written"] * is_root
-    if is_root:
-        assert Path(f"{path}.csv").read_text() == "result\n"
-        os.unlink(f"{path}.csv")
+@pytest.mark.parametrize("user", USERS_WITH_NAMESPACES)
+def test_doctor_finds_namespaces(cluster, on_node, job_directory, user):
+    assert "ok      Mount namespaces" in run_job(cluster, on_node, job_directory, user, "pinch doctor").stdout
 
 
-def test_runs_inside_a_run_see_its_mounts(cluster, tmp_path):
-    first = publish_value(cluster, tmp_path / "source", b"one\n")
-    second = publish_value(cluster, tmp_path / "source", b"second\n", first.partition("@")[0])
-    other = publish_value(cluster, tmp_path / "other", b"other\n")
-    pinch = shlex.join(PINCH_COMMAND)
-    inner = f"env -u PINCH_AGENT -u PINCH_VERSION {pinch} run {second} -- sh -c"
-    script = f"""cd "$0"; {inner} 'cat "$0/value" "$1/value" "$PINCH_DATA/value"' "$0" "$1"
-        {pinch} run {first} -- cat "$1/value" """
-    for options in ([], ["--mount-path", tmp_path / "data"]):
-        arguments = ["sh", "-ec", script, "{data}", f"{{data:{other.partition('@')[0]}}}"]
-        result = cluster.run_pinch("run", first, "--with", other, *options, "--", *arguments)
-        assert result.stdout.split() == ["one", "other", "second", "other"]
+@pytest.mark.parametrize("variables", [({}, NO_NAMESPACE), (NO_NAMESPACE, {})], ids=["private", "visible"])
+def test_runs_with_and_without_a_namespace_exclude_each_other(cluster, label, tmp_path, variables):
+    with RunFactory(cluster, label, tmp_path) as start_run:
+        first = start_run(variables=variables[0])
+        assert (
+            "--mount-path" in Analysis(cluster, label, "", tmp_path, variables=variables[1]).finish(75).stderr
+        )
+        first.finish()
+        second = start_run(variables=variables[1])
+        assert (second.path, second.evaluate("(data / 'value').read_text()")) == (first.path, "'one\\n'")
+        second.finish()
+
+
+@pytest.mark.parametrize("variables", [{}, NO_NAMESPACE], ids=["private", "visible"])
+def test_run_starts_after_a_whole_job_without_a_namespace_was_killed(cluster, label, tmp_path, variables):
+    with RunFactory(cluster, label, tmp_path) as start_run:
+        analysis = start_run(variables=NO_NAMESPACE).analysis
+        processes = [
+            psutil.Process(analysis.process.pid),
+            analysis.get_supervisor(),
+            *analysis.get_children(),
+        ]
+        for process in processes:
+            suspend_process(process)
+        for process in processes:
+            process.kill()
+        wait_until(lambda: all(has_exited(process.pid) for process in processes))
+        run = start_run(variables=variables)
+        assert run.evaluate("(data / 'value').read_text()") == "'one\\n'"
+        run.finish()
+
+
+@pytest.mark.parametrize("suffix", ["", "-namespace/mount/data"])
+def test_path_that_an_earlier_release_has_stored_leads_to_the_version(cluster, tmp_path, mount_root, suffix):
+    version = cluster.publish_files({"value": b"one"})
+    name = f"{version.label.replace('@', '-v')}-{version.manifest_digest[:12]}"
+    (former_path := mount_root / "pinch-mounts-0" / name).mkdir(0o700, parents=True)
+    (former_path / "value").touch()  # It stands for the mount of such a run.
+    assert "earlier release" in Analysis(cluster, version.label, "", tmp_path).finish(75).stderr
+    (former_path / "value").unlink()
+    with RunFactory(cluster, version.label, tmp_path) as start_run:
+        run = start_run()
+        assert run.evaluate(f"open('{former_path}{suffix}/value').read()") == "'one'"
+        assert not os.path.exists(f"{former_path}{suffix}/value")
+        run.finish(69)
+
+
+@pytest.mark.parametrize("fault", ["owner", "mode", "symlink"])
+def test_parent_that_another_user_can_change_is_refused(cluster, label, tmp_path, mount_root, fault):
+    parent = mount_root / "pinch-0"
+    parent.symlink_to(tmp_path) if fault == "symlink" else parent.mkdir()
+    if fault != "symlink":
+        os.chown(parent, USER_ID, USER_ID) if fault == "owner" else parent.chmod(0o777)
+    assert "Set PINCH_MOUNT_ROOT" in Analysis(cluster, label, "", tmp_path).finish(75).stderr
+    assert cluster.run_pinch("doctor", check=False).returncode == 1
+    Analysis(cluster, label, "", tmp_path, variables={"PINCH_MOUNT_ROOT": str(tmp_path / "root")}).finish()
 
 
 def test_stat_differs_between_versions_under_one_path(cluster, tmp_path):
@@ -123,98 +158,6 @@ def test_stat_differs_between_versions_under_one_path(cluster, tmp_path):
     assert len(outputs[0]) == len(outputs[1]) == 1 and outputs[0] != outputs[1]
 
 
-def test_path_names_the_version_without_user_namespaces(cluster, tmp_path, start_run):
-    label = publish_value(cluster, tmp_path / "source", b"one\n")
-    paths = set()
-    for _ in range(2):
-        process, path = start_run(create_user_prefix(has_user_namespaces=False), label, READ_TWICE)
-        assert finish_run(process) == ["one", "value"]
-        paths.add(path)
-    assert paths == {path} and f"/{label.replace('@', '-v')}-" in path
-
-
-def test_occupied_visible_path_is_not_shared(cluster, tmp_path, start_run):
-    label = publish_value(cluster, tmp_path / "source", b"one\n")
-    prefix = ["env", "PINCH_MOUNT_NAMESPACE=off"]
-    first, first_path = start_run(prefix, label, f"touch {{data}}/written; {READ_TWICE}")
-    second, second_path = start_run(prefix, label, READ_TWICE)
-    assert second_path != first_path and f"another run is using {first_path}" in second.stderr.readline()
-    assert finish_run(first) == ["one", "value", "written"]
-    assert finish_run(second) == ["one", "value"]
-
-
-def test_run_that_follows_a_stored_path_into_another_run_fails(cluster, tmp_path, start_run):
-    label = publish_value(cluster, tmp_path / "source", b"one\n")
-    prefix = ["env", "PINCH_MOUNT_NAMESPACE=off"]
-    nested = f'{shlex.join(PINCH_COMMAND)} run {label} -- cat "$PINCH_DATA/value"'
-    first, first_path = start_run(prefix, label, f"{READ_TWICE}; {nested}")
-    script = (
-        f"echo; read line; cat {first_path}/value; mkdir {first_path}/new || rm {first_path}/value || true"
-    )
-    second, _ = start_run(prefix, label, script)
-    stdout, stderr = second.communicate("\n", timeout=TIMEOUT_SECONDS)
-    assert finish_run(first) == ["one", "value", "one"]
-    assert (second.returncode, stdout) == (
-        69,
-        "one\n",
-    ) and f"{first_path}, the mount of another run" in stderr
-
-
-@pytest.mark.parametrize("is_root", [True, False])
-@pytest.mark.parametrize("access", ["cat {}/value", "ls {}"])
-def test_stored_path_outlasts_the_run_that_had_it(cluster, tmp_path, on_node, start_run, is_root, access):
-    label = publish_value(cluster, tmp_path / "source", b"value\n")
-    prefix = [] if is_root else create_user_prefix(has_user_namespaces=True)
-    first, first_path = start_run(prefix, label, READ_TWICE)
-    second, _ = start_run(prefix, label, f"echo; read line; {access.format(first_path)} || true")
-    finish_run(first)
-    stdout, stderr = second.communicate("\n", timeout=TIMEOUT_SECONDS)
-    assert (second.returncode, stdout) == (0, "value\n"), stderr
-    wait_until(lambda: subprocess.run([*on_node, "test", "-e", first_path], check=False).returncode)
-
-
-@contextlib.contextmanager
-def start_standing_worker():
-    """Yield a function that reads a file in a process outside any run."""
-    code = "import sys\nfor line in sys.stdin: print(open(line.strip()).read().strip(), flush=True)"
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([sys.executable, "-c", code], text=True, **pipes) as worker:
-
-        def read_file(path):
-            print(path, file=worker.stdin, flush=True)
-            return worker.stdout.readline().strip()
-
-        yield read_file
-
-
-def start_shell_run(cluster, label, directory, script="true"):
-    """Return the run, which ends after a line of input, and its {data}."""
-    directory.mkdir()
-    code = f"import os, sys; os.system({script!r}); print(sys.argv[1], flush=True); input()"
-    analysis = Analysis(
-        cluster, label, code, directory, ["--output-directory", directory / "out"], ["{data}"]
-    )
-    return analysis, analysis.process.stdout.readline().strip()
-
-
-@pytest.mark.parametrize("has_changes", [True, False])
-@pytest.mark.parametrize("uses_stored_path", [True, False])
-def test_standing_worker_passes_on_no_changes_of_an_ended_run(
-    cluster, tmp_path, has_changes, uses_stored_path
-):
-    label = publish_value(cluster, tmp_path / "source", b"one\n")
-    script = "echo changed > $PINCH_DATA/value" if has_changes else "true"
-    with start_standing_worker() as read_file:
-        first, first_path = start_shell_run(cluster, label, tmp_path / "first", script)
-        read_file(f"{first_path}/value")
-        first.finish(text="\n")
-        second, second_path = start_shell_run(cluster, label, tmp_path / "second")
-        content = read_file(f"{first_path if uses_stored_path else second_path}/value")
-        assert (content != "one") == (has_changes and uses_stored_path)
-        _, stderr = second.process.communicate("\n", timeout=TIMEOUT_SECONDS)
-        assert second.process.returncode == (0 if content == "one" else 69), stderr
-
-
 def test_several_datasets_have_one_budget(cluster, tmp_path):
     size = 12 << 20
     main, other = (publish_value(cluster, tmp_path / text, text.encode() * size) for text in "ab")
@@ -237,30 +180,61 @@ def test_several_datasets_have_one_budget(cluster, tmp_path):
     assert "cannot mount both" in Analysis(cluster, main, "", tmp_path, ["--with", main]).finish(2).stderr
 
 
-def test_background_process_reads_the_second_dataset(cluster, tmp_path):
-    main, other = (publish_value(cluster, tmp_path / text, text.encode() * 100_000) for text in "ab")
-    code = """
-        import os, sys
-        if not os.fork():
-            sys.stdin.readline()
-            print(open(sys.argv[1]).read().count("b"))
-    """
-    arguments = [f"{{data:{other.partition('@')[0]}}}/value"]
-    analysis = Analysis(cluster, main, code, tmp_path, ["--with", other], arguments)
-    analysis.process.wait(TIMEOUT_SECONDS)
-    assert analysis.finish(text="\n").stdout == "100000\n"
+def test_other_datasets_are_beside_the_mount_path_for_all_processes(cluster, label, tmp_path):
+    other = cluster.publish_files({"value": b"other"})
+    with RunFactory(cluster, label, tmp_path) as start_run:
+        run = start_run("--mount-path", tmp_path / "data", "--with", other.label)
+        assert (path := tmp_path / f"data-{other.dataset_name}/value").read_text() == "other"
+        assert run.evaluate(f"'{path.parent}' in os.environ.values()") == "True"
+        run.finish()
+    assert not list(tmp_path.glob("data*"))
 
 
-def test_process_with_another_group_finds_the_files_or_is_refused(cluster, tmp_path):
-    label = publish_value(cluster, tmp_path / "source", b"one\n")
-    command = ["--", "sg", "daemon", "-c", "cat {data}/value"]
-    assert cluster.run_pinch("run", label, *command).stdout == "one\n"
-    (script := tmp_path / "job.sh").write_text("sg daemon -c 'cat $PINCH_DATA/value; true'\n")
-    for arguments in (command, ["sh", script]):
-        result = cluster.run_pinch("run", label, "--mount-path", tmp_path / "data", *arguments, check=False)
-        assert result.returncode == 2 and "Change the group first" in result.stderr
-    script.write_text("cat $PINCH_DATA/value\nsg daemon -c true\n")
-    assert cluster.run_pinch("run", label, "--mount-path", tmp_path / "data", "sh", script).stdout == "one\n"
+def test_background_process_reads_the_second_dataset(cluster, label):
+    other = cluster.publish_files({"value": b"b" * 100_000})
+    script = f"(while kill -0 $$; do sleep 0.01; done; wc -c < {{data:{other.dataset_name}}}/value) &"
+    assert cluster.run_pinch("run", label, "--with", other.label, "sh", "-c", script).stdout == "100000\n"
+
+
+# The status of `ls` is lost, as if a library had swallowed its error.
+LIST_AS_OTHER_GROUP = ["setpriv", "--regid=1", "--clear-groups", "sh", "-c", "ls {data}; true"]
+
+
+@pytest.mark.parametrize("has_mount_path", [False, True])
+def test_process_with_another_group_finds_the_files_of_a_private_path(
+    cluster, label, tmp_path, has_mount_path
+):
+    options = ["--mount-path", tmp_path / "data"] * has_mount_path
+    assert cluster.run_pinch("run", label, *options, "--", *LIST_AS_OTHER_GROUP).stdout == "value\n"
+
+
+def test_change_of_group_fails_where_it_would_hide_the_files(cluster, label):
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        os.chmod(directory, 0o755)
+        run = ["run", label, "--mount-path", f"{directory}/data"]
+        result = cluster.run_pinch(*run, "--", *LIST_AS_OTHER_GROUP, check=False)
+        assert result.returncode != 0 and "not permitted" in result.stderr
+        script = "setpriv --regid=1 --clear-groups id -g; ls {data}"
+        assert cluster.run_pinch(*run, "--allow-setuid", "sh", "-c", script).stdout == "1\nvalue\n"
+
+
+@pytest.mark.parametrize(
+    "user, options, has_changed",
+    [
+        ("user", "", False),
+        (USER_WITHOUT_NAMESPACES, "", False),
+        (USER_WITHOUT_NAMESPACES, "--allow-setuid", True),
+    ],
+)
+def test_setgid_program_gains_no_group_that_could_not_read_the_mount(
+    cluster, label, on_node, job_directory, user, options, has_changed
+):
+    """A setgid copy of `id` stands for `sg`, since the test's users belong to no second group."""
+    os.chown(program := shutil.copy("/usr/bin/id", job_directory), 0, 1)
+    os.chmod(program, 0o2755)
+    script = f"./id -g; pinch run {label} {options} -- ./id -g"
+    outside_id, inside_id = run_job(cluster, on_node, job_directory, user, script).stdout.split()
+    assert outside_id == "1" and (inside_id == "1") == has_changed
 
 
 def test_other_user_cannot_read_the_default_path(cluster, tmp_path):

@@ -2,10 +2,6 @@
 
 import contextlib
 import json
-import os
-import shlex
-import subprocess
-import sys
 
 import psutil
 import pytest
@@ -14,12 +10,10 @@ from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.mount.mountpoint import is_mounted
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
-from tests.support.runs import Analysis
+from tests.support.jobs import PINCH, has_exited, kill_process, start_shell
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
-PINCH = shlex.join(PINCH_COMMAND)
 CONTENT = b"x" * 100_000
-SHELL = "import os, sys; os.execvp('sh', ['sh', '-c', *sys.argv[1:]])"
 
 
 @pytest.fixture
@@ -27,22 +21,8 @@ def label(cluster):
     return cluster.publish_files({"first": CONTENT, "second": CONTENT}).label
 
 
-def start_shell(cluster, label, directory, script, options=(), prefix=()):
-    """Return the run, once `script` has printed a line, and that line."""
-    analysis = Analysis(cluster, label, SHELL, directory, options, [script], prefix)
-    return analysis, analysis.process.stdout.readline().strip()
-
-
-def has_exited(pid):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
-    return True
-
-
 def kill_child(analysis, index):
-    process = analysis.get_children()[index]
-    process.kill()
-    wait_until(lambda: has_exited(process.pid) and (not process.is_running() or process.num_threads() <= 1))
+    kill_process(analysis.get_children()[index])
 
 
 @pytest.mark.parametrize("fault", ["agent", "mount server", "refused write", "none"])
@@ -58,7 +38,8 @@ def test_publish_inside_a_failed_run_is_refused(cluster, label, tmp_path, fault)
     elif fault != "none":
         kill_child(analysis, ["agent", "mount server"].index(fault))
     outcome = analysis.finish({"refused write": 74, "none": 0}.get(fault, 69), "\n")
-    assert outcome.stdout.split() == ([f"{name}@1", "0"] if fault == "none" else ["69"])
+    # No command runs after the server's death.
+    assert outcome.stdout.split() == {"none": [f"{name}@1", "0"], "mount server": []}.get(fault, ["69"])
     assert (cluster.run_pinch("cat", f"{name}/count", check=False).returncode == 0) == (fault == "none")
 
 
@@ -78,8 +59,10 @@ def test_nested_run_fails_with_the_enclosing_run(cluster, label, tmp_path, fault
         channel.close_descriptors()
         channel.call(ReportFailure(Failure("ChunkUnavailableError", "a chunk is unavailable")), Done)
     analysis.finish(69, "\n")
-    assert json.loads((tmp_path / "inner.json").read_text())["exit_status"] == 69
-    assert not (tmp_path / "output/copy").exists()
+    report = (tmp_path / "inner.json").read_text()  # After the server's death, the inner run is killed.
+    assert not report if fault == "mount server" else json.loads(report)["exit_status"] == 69
+    run = ["run", inner_label, "--output-directory", tmp_path / "output", "ls", "{data}"]
+    assert cluster.run_pinch(*run).stdout == "notes\n"
 
 
 def test_nested_output_records_the_enclosing_version(cluster, label, tmp_path):
@@ -88,15 +71,6 @@ def test_nested_output_records_the_enclosing_version(cluster, label, tmp_path):
     cluster.run_pinch("run", label, "--", *PINCH_COMMAND, *inner)
     state = json.loads((tmp_path / ".pinch-overlay/changes.json").read_text())
     assert state["input_versions"].keys() == {label, inner_label}
-
-
-def test_run_that_reads_under_another_mount_path_fails(cluster, label, tmp_path):
-    analysis, path = start_shell(
-        cluster, label, tmp_path, "echo $PINCH_DATA; read line", ["--mount-path", tmp_path / "data"]
-    )
-    result = cluster.run_pinch("run", label, "sh", "-c", f"cksum {path}/first; true", check=False)
-    assert result.returncode == 69 and "the mount of another run" in result.stderr
-    analysis.finish(0, "\n")
 
 
 @pytest.mark.parametrize(
@@ -130,58 +104,37 @@ def test_kill_of_the_launcher_ends_all_descendants(cluster, label, tmp_path, wra
     analysis.process.communicate(timeout=TIMEOUT_SECONDS)
 
 
-@pytest.mark.parametrize("ending", ["killed launcher", "failed run"])
-def test_reader_from_outside_outlives_a_failed_run(cluster, label, tmp_path, ending):
-    script = f"echo $PINCH_DATA; read line; {PINCH} run {label} --cache-budget 1000TiB true; true"  # Refused.
-    analysis, path = start_shell(cluster, label, tmp_path, script, ["--mount-path", tmp_path / "data"])
-    code = """import os, sys
-open(sys.argv[1] + "/first").close(); print(flush=True); input()
-print(os.path.isfile(sys.argv[1] + "/second") and len(open(sys.argv[1] + "/second").read()))"""
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([sys.executable, "-c", code, path], text=True, **pipes) as reader:
-        reader.stdout.readline()
-        if ending == "killed launcher":
-            analysis.process.kill()
-        analysis.process.communicate("\n", timeout=TIMEOUT_SECONDS)
-        assert analysis.process.returncode == (69 if ending == "failed run" else -9)
-        assert reader.communicate("\n", timeout=TIMEOUT_SECONDS)[0] == f"{len(CONTENT)}\n"
-    wait_until(lambda: not os.path.exists(path))
-
-
-@pytest.mark.parametrize(
-    "limits",
-    [
-        "--locks=1000",
-        "--locks=1000 --rttime=200000",
-        "--locks=0 --rss=1000000000",
-        pytest.param(
-            "--locks=1000 --rttime=200000 --rss=1000000000",
-            marks=pytest.mark.xfail(
-                strict=True, raises=TimeoutError, reason="the run's marker exceeds each limit"
-            ),
-        ),
-    ],
-)
-def test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit(
-    cluster, label, tmp_path, limits
-):
-    script = f"echo $(env -i sleep {4 * TIMEOUT_SECONDS} > /dev/null 2>&1 & echo $!); read line"
-    analysis, pid = start_shell(cluster, label, tmp_path, script, prefix=["prlimit", *limits.split()])
+def test_kill_of_the_launcher_ends_all_descendants_under_finite_limits(cluster, label, tmp_path):
+    script = f"echo $(setsid env -i sleep {4 * TIMEOUT_SECONDS} > /dev/null 2>&1 & echo $!); read line"
+    prefix = ["prlimit", "--locks=1000", "--rttime=200000", "--rss=1000000000"]
+    analysis, pid = start_shell(cluster, label, tmp_path, script, prefix=prefix)
     process = psutil.Process(int(pid))
     wait_until(lambda: process.name() == "sleep")
     analysis.process.kill()
     try:
-        timeout_seconds = 5 if len(limits.split()) == 3 else TIMEOUT_SECONDS
-        wait_until(lambda: has_exited(process.pid), timeout_seconds=timeout_seconds)
+        wait_until(lambda: has_exited(process.pid))
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.kill()
         analysis.process.communicate(timeout=TIMEOUT_SECONDS)
 
 
-def test_run_marker_keeps_a_finite_soft_limit(cluster, label, tmp_path):
-    prefix = ["prlimit", "--locks=1000", "--rttime=200000:unlimited", "--rss=1024000:unlimited"]
-    script = "echo $(prlimit --rttime --rss --noheadings --output SOFT)"
-    analysis, line = start_shell(cluster, label, tmp_path, script, prefix=prefix)
-    analysis.process.communicate(timeout=TIMEOUT_SECONDS)
-    assert line.split() == ["200000", "1024000"]
+@pytest.mark.parametrize("ending", ["killed launcher", "killed server", "failed run"])
+def test_reader_from_outside_gets_no_wrong_bytes_from_the_mount_path_of_a_failed_run(
+    cluster, label, tmp_path, ending
+):
+    script = f"echo $PINCH_DATA; read line; {PINCH} run {label} --cache-budget 1000TiB true; true"  # Refused.
+    analysis, path = start_shell(cluster, label, tmp_path, script, ["--mount-path", tmp_path / "data"])
+    with open(f"{path}/first", "rb", buffering=0) as file:
+        assert file.read(10) == CONTENT[:10]
+        if ending == "killed launcher":
+            analysis.process.kill()
+        elif ending == "killed server":
+            kill_child(analysis, 1)
+        analysis.process.communicate("\n", timeout=TIMEOUT_SECONDS)
+        assert analysis.process.returncode == (-9 if ending == "killed launcher" else 69)
+        wait_until(lambda: not is_mounted(path))
+        with pytest.raises(OSError):
+            file.read()
+        with contextlib.suppress(OSError):
+            file.close()

@@ -76,6 +76,27 @@ def test_inherited_alarm_reaches_the_analysis(cluster, label, tmp_path):
     assert result.returncode == signal.SIGALRM + 10
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python ignores SIGPIPE before Pinch starts")
+def test_analysis_inherits_an_ignored_sigpipe(cluster, label):
+    run = shlex.join([*PINCH_COMMAND, "run", label, "--", "sh", "-c", "kill -PIPE $$"])
+    assert not subprocess.run(["sh", "-c", f"trap '' PIPE; {run}"], env=cluster.environment).returncode
+
+
+@pytest.mark.parametrize("options", [[], ["--no-mount"]])
+def test_analysis_has_the_process_state_of_a_direct_child(cluster, label, options):
+    """The supervisor leaves no trace in the signals, descriptors, limits, session or process group."""
+    script = """grep -E '^(SigBlk|SigIgn|NoNewPrivs|CapBnd|Umask|NSpgid|NSsid)' /proc/self/status
+        ls /proc/self/fd; cat /proc/self/limits"""
+
+    def prepare_process():
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+
+    command = ["sh", "-c", script]
+    expected = subprocess.check_output(command, text=True, preexec_fn=prepare_process)
+    assert cluster.run_pinch("run", label, *options, *command, preexec_fn=prepare_process).stdout == expected
+
+
 @pytest.mark.parametrize("kind", ["full", "broken pipe"])
 @pytest.mark.parametrize(("analysis", "expected_status"), [("true", 0), ("absent-program", 127)])
 def test_unwritable_standard_error_changes_no_status(

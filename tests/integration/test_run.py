@@ -1,7 +1,9 @@
+import json
 import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -19,7 +21,7 @@ DESCRIBE_TREE = """
     import h5py, numpy as np
     root = os.fsencode(sys.argv[1])
     for directory, directories, names in os.walk(root):
-        if "pinch-mount" in sys.argv[1]:
+        if "PINCH_DATA" in os.environ:
             assert os.listdir(directory) == sorted(os.listdir(directory))
         directories.sort()
         for name in directories + sorted(names):
@@ -83,26 +85,6 @@ def test_mount_equals_the_local_copy(cluster, source, version, tmp_path, variabl
     assert outcome.report["manifest_digest"] == version.manifest_digest
     assert 0 < outcome.report["peak_cache_bytes"] <= outcome.report["cache_budget_bytes"] == 8 * MIB
     assert "fetched 99" in outcome.stderr or "fetched 100" in outcome.stderr
-
-
-def test_mount_works_through_fusermount(cluster, version, tmp_path):
-    code = """
-        import os, sys
-        from pinch.worker.mount import mountpoint
-        from pinch.cli import main
-        mountpoint.mount_directly = mountpoint.mount_as_user
-        main()
-    """
-    command = [
-        sys.executable,
-        write_script(tmp_path, code),
-        "run",
-        version.label,
-        "--",
-        "cat",
-        "{data}/many/0",
-    ]
-    assert subprocess.check_output(command, env=cluster.environment) == b"0"
 
 
 def test_analysis_owns_its_streams_and_exit_status(cluster, version, tmp_path):
@@ -187,6 +169,29 @@ def test_configuration_may_be_a_pipe(cluster, version, tmp_path):
     assert analysis.finish(text=cluster.config_file.read_text()).stdout == "ran\n"
 
 
+@pytest.mark.parametrize("options", [[], ["--no-mount"]])
+def test_url_and_results_are_given_to_the_command(cluster, version, tmp_path, options):
+    script = """echo {url} $PINCH_VERSION; test "{results}" = "$PINCH_RESULTS"
+        ls -A {results}; echo 7 > {results}/x"""
+    run = ["run", version.dataset_name, *options, "--report", tmp_path / "report.json"]
+    directory = tmp_path / "results"
+    result = cluster.run_pinch(*run, "--results-directory", directory, "sh", "-ec", script)
+    assert result.stdout.split() == [f"pinch://{version.label}", version.label]
+    assert (directory / "x").read_text() == "7\n"
+    assert cluster.run_pinch(*run, "--results-directory", directory, "true", check=False).returncode == 2
+    stderr = cluster.run_pinch(*run, "sh", "-ec", script).stderr
+    default_directory = json.loads((tmp_path / "report.json").read_text())["results_directory"]
+    assert default_directory in stderr and Path(default_directory, "x").read_text() == "7\n"
+
+
+@pytest.mark.parametrize("option", ["--output-directory", "--mount-path"])
+@pytest.mark.parametrize("paths", [("a", "a"), ("a/b", "a"), ("a", "a/b")])
+def test_results_directory_overlaps_no_other(cluster, version, tmp_path, option, paths):
+    options = ["--results-directory", paths[0], option, paths[1]]
+    result = cluster.run_pinch("run", version.label, *options, "true", cwd=tmp_path, check=False)
+    assert result.returncode == 2 and "may contain the other" in result.stderr and not os.listdir(tmp_path)
+
+
 def test_missing_command_is_named(cluster, version):
     result = cluster.run_pinch("run", version.label, "--", "no-such-program", check=False)
     assert (result.returncode, result.stderr) == (
@@ -220,18 +225,6 @@ def test_killed_launcher_leaves_nothing(cluster, version, tmp_path):
     wait_until(lambda: not any(child.is_running() and child.status() != "zombie" for child in children))
     assert len(children) == 3
     assert not analysis.list_leftovers()
-
-
-def test_next_run_removes_the_mount_of_a_job_that_was_killed_whole(cluster, version, tmp_path):
-    analysis = Analysis(cluster, version.label, "import time; print(flush=True); time.sleep(999)", tmp_path)
-    analysis.process.stdout.readline()
-    analysis.process.send_signal(signal.SIGSTOP)
-    for process in (*analysis.get_children(), analysis.process):
-        process.kill()
-    analysis.process.communicate()
-    wait_until(
-        lambda: cluster.run_pinch("run", version.label, "--", "true") and not analysis.list_leftovers()
-    )
 
 
 @pytest.mark.parametrize("index, message", [(0, "the agent exited"), (1, "the mount server exited")])

@@ -103,7 +103,7 @@ def test_array_tasks_print_the_local_output_and_exit_with_its_status(slurm, scri
         command = [sys.executable, "examples/mean_waveform.py", recordings / f"sub-0{task}", "7"]
         expected = subprocess.check_output(command, cwd=tmp_path, text=True)
         lines = (tmp_path / f"slurm-{job_id}_{task}.out").read_text().splitlines(keepends=True)
-        # Standard error is in the file too, and a task that overlaps another announces its path.
+        # Standard error is in the file too.
         assert "".join(line for line in lines if not line.startswith("pinch: ")) == expected
     # A quarter of --mem, and at most 16 times that on disk.
     assert 64 << 20 <= read_report(tmp_path)["cache_budget_bytes"] <= 17 * 64 << 20

@@ -1,12 +1,9 @@
 """The checker excuses a failure only for a fault that the history records."""
 
-import itertools
 import json
-from types import SimpleNamespace
 
 import pytest
 
-from checker import runs
 from checker.promises.copies import check_copies
 from checker.promises.workflows import check_workflows
 
@@ -68,13 +65,3 @@ def test_step_that_expects_status_69_has_its_output_checked(stdout, stderr, faul
     step = {"kind": "step", "workflow": "retry", "step": "run", "expected": expected, **INTERVAL}
     step |= {"status": 69, "stdout": stdout, "stderr": stderr}
     assert bool(list(check_workflows([step, *faults]))) == is_violation
-
-
-@pytest.mark.parametrize(("holder_pid", "expected_seconds"), [(1, 0), (2, runs.HANG_TIMEOUT_SECONDS + 1)])
-def test_only_another_run_excuses_a_remaining_mount_until_it_hangs(monkeypatch, holder_pid, expected_seconds):
-    clock, sleeps = itertools.count(), []
-    monkeypatch.setattr(runs, "time", SimpleNamespace(monotonic=clock.__next__, sleep=sleeps.append))
-    monkeypatch.setattr(runs, "list_dependent_runs", lambda *_: [holder_pid])
-    observer = SimpleNamespace(processes={1: None}, list_live_processes=lambda: len(sleeps) < 1000)
-    runs.wait_for_dependent_runs(observer, "mount")
-    assert len(sleeps) == expected_seconds

@@ -13,11 +13,9 @@ pinch cluster up cluster --storage-nodes 2 --embedded-metadata >/dev/null 2>&1 |
 echo 7 > source/value; pinch publish source $dataset >/dev/null 2>&1 || exit 2
 pinch run $dataset -- sh -c 'touch started; while [ ! -e end ]; do sleep 0.1; done' 2>/dev/null & launcher_pid=$!
 wait_until '[ -e started ]'
-for pid in $(cat /proc/$launcher_pid/task/*/children); do
-    if [ $is_control != 1 ] && ls -l /proc/$pid/fd | grep -q /dev/fuse; then
-        kill -KILL $pid; wait_until "! ls -l /proc/$pid/fd 2>/dev/null | grep -q /dev/fuse"
-    fi
-done
+read -r _ server_pid _ < /proc/$launcher_pid/task/$launcher_pid/children
+ls -l /proc/$server_pid/fd | grep -q /dev/fuse || exit 2
+[ $is_control = 1 ] || kill -KILL $server_pid
 timeout -s KILL 20 pinch run $dataset -- cat {data}/value
 status=$?; echo "second run: status $status, expected 0"
 [ $status = 0 ]

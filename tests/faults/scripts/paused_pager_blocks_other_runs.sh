@@ -14,10 +14,10 @@ echo 7 > source/value; pinch publish source $dataset >/dev/null 2>&1 || exit 2
 cat > analysis.py <<'END'
 import fcntl, os
 os.write(1, b"x" * fcntl.fcntl(1, fcntl.F_GETPIPE_SZ))
-with open("path", "w") as file: file.write(os.environ["PINCH_DATA"])
+with open("analysis.pid", "w") as file: file.write(str(os.getpid()))
 END
 pinch run $dataset -- python analysis.py 2>&1 | { [ $is_control = 1 ] || until [ -e end ]; do sleep 0.05; done; cat >/dev/null; } &
-wait_until '[ -s path ] && ! grep -qF " $(cat path) " /proc/mounts'
+wait_until '[ -s analysis.pid ] && [ ! -e /proc/$(cat analysis.pid) ]'
 timeout -s KILL 100 pinch run $dataset -- cat {data}/value
 status=$?; echo "second run: status $status, expected 0"
 [ $status = 0 ]

@@ -162,7 +162,8 @@ def expand_pattern(path: bytes) -> list[bytes]:
     directory, name = os.path.split(os.path.normpath(path))
     if is_version_path(directory):
         return []
-    matches = glob.iglob(os.path.join(glob.escape(directory), name)) if directory.strip(b"/") else []
+    names = glob.iglob(name, root_dir=directory) if directory.strip(b"/") else []
+    matches = (os.path.join(directory, item) for item in names)
     return omit_versions(list(itertools.islice(matches, MAX_ENTRY_COUNT + 1)) or [path])
 
 
@@ -177,10 +178,10 @@ def are_packages_unchanged(inputs: RunInputs, unix_time: float) -> bool:
             prefixes |= {path, os.path.dirname(path), os.path.dirname(os.path.dirname(path))}
     try:
         return not any(
-            os.stat(path).st_ctime >= unix_time
+            os.stat(os.path.join(prefix, path)).st_ctime >= unix_time
             for prefix in omit_versions(prefixes)
             for pattern in PACKAGE_PATTERNS
-            for path in glob.iglob(os.path.join(glob.escape(prefix), pattern))
+            for path in glob.iglob(pattern, root_dir=prefix)
         )
     except OSError:
         return False

@@ -10,7 +10,7 @@ from pinch.worker.run.process_tree import describe_processes
 
 class RunFacts(NamedTuple):
     analysis_status: int
-    read_failure: str | None = None  # Of the agent, a mount server or an enclosing run.
+    read_failure: str | None = None  # Of the agent, a mount server, the supervisor or an enclosing run.
     write_failure: str | None = None
     outside_use: str | None = None  # Of the run's {data}.
     killed_processes: Sequence[KilledProcess] = ()

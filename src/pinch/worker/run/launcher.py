@@ -170,7 +170,7 @@ class Launcher:
         server_failure = self._mounts.stop_servers()
         facts = RunFacts(
             end.exit_status,
-            report.failure or server_failure or self._find_enclosing_failure(),
+            report.failure or server_failure or end.failure or self._find_enclosing_failure(),
             self._mounts.get_write_failure(),
             outside_use,
             end.killed_processes,
