@@ -62,6 +62,21 @@ can release a full substitute, which then returns too.
 - *Free bytes show that there is space.* A refused batch deletes its temporary files, and quotas and inodes do not show at all. So a refusal holds until a trial allocation succeeds.
 - *One trial file is enough.* With 64 inodes, the trial succeeded and the next batch failed: two epochs within 4 s in
   `test_node_without_free_inodes_is_full`. The trial now has the bytes and the file count of two batches.
+- *The order of a repair does not matter.* Both new owners of a group copy what the full node has, though one copy would do. With 100 MiB on four nodes, one full, one dead
+  and two of 92 MiB, those third copies took the space, and chunks still had one copy after 120 s. The older owner now copies such groups last, and the same test took 13 to 16 s.
+
+## Measured
+
+On one busy machine, over loopback and on tmpfs.
+
+- All 19 fault tests of the first commit fail at 9fa215b. The random one also passed 30 rounds with each of seeds 1 and 2.
+- A handle's read of a 200 kB file without prefetch, on 4 nodes, as the mean of 200 in each of three runs. A real network adds a round trip to each miss, which this does not show.
+
+| Full nodes | Published before any was full | Published after |
+|---|---|---|
+| 0 | 2.15, 2.18, 2.31 ms | |
+| 1 | 2.22, 2.21, 2.48 ms | 2.11, 2.04, 2.02 ms |
+| 2 | 2.97, 2.64, 2.30 ms | 2.12, 2.36, 2.38 ms |
 
 ## Starting on a full disk
 
@@ -72,6 +87,7 @@ A node that cannot even create its directories has nothing to serve, so it logs 
 
 - A dead node's group whose other holder is full gets two new owners, and both copy all of it: three copies until the full node has space.
 - Publishing a stored chunk again, in a group of the full node, sends it to the substitute: also three copies.
+- If the nodes with space cannot hold those, the groups stay under-replicated in the status, although the audit finds two copies.
 - A read may first ask a holder that lacks the chunk, which costs a round trip. That answer is a 503, so a lost chunk fails a run only at its stall timeout.
 - A disk that is too small for its share stays full. It needs a drain, more nodes, or placement by capacity.
 

@@ -182,6 +182,19 @@ def test_repair_avoids_a_full_node(create_disks, fills_during_repair):
     assert set(own_files) <= set(cluster.find_chunk_files(version.dataset_id)[FULL_NAME])
 
 
+def test_repair_makes_second_copies_before_third_ones(create_disks):
+    """The two nodes with space can hold a second copy of every chunk, but neither can hold all chunks."""
+    cluster = create_disks("96m", "96m", "92m", "92m", failure_timeout_seconds=3)
+    files = create_random_files(800, 128 << 10, 6)
+    version = cluster.publish_files(files)
+    fill_disk(cluster, FULL_NAME)
+    wait_until_settled(cluster, {FULL_NAME: "full"})
+    chunks = list_chunks(cluster, version)
+    cluster.kill_nodes("storage-1")
+    wait_until(lambda: min(count_replicas(cluster, version, chunks, ["storage-1"])) == 2, "the second copies")
+    assert cluster.read_files(version.label) == files
+
+
 def test_chunks_of_a_full_node_are_repaired_after_its_death(create_disks):
     cluster = create_disks("64m", "256m", "256m", "256m", failure_timeout_seconds=3)
     versions = publish_around_full_node(cluster)

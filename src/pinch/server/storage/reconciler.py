@@ -60,6 +60,14 @@ def is_rebalancing(placement: Placement, group_index: int, member_index: int) ->
     return len(group.sources) + sum(epoch < owner_epoch for epoch in group.owners.values()) >= REPLICA_COUNT
 
 
+def makes_third_copies(placement: Placement, group_index: int, member_index: int) -> bool:
+    """Return whether a full source and the newest owner will have two copies without this holder's."""
+    group = placement.groups[group_index]
+    sources = (placement.members[index] for index in group.sources)
+    newest_owner = max(group.owners, key=lambda index: (group.owners[index], index))
+    return member_index != newest_owner and any(member.is_full and member.is_live for member in sources)
+
+
 @dataclass
 class _Queue:
     """Repairs and rebalancing have separate passes, since one of rebalancing can take days."""
@@ -265,7 +273,13 @@ class Reconciler:
             except OSError as error:
                 errors.append(convert_disk_error(self._settings.name, error))
 
-        await run_for_each(try_group, sorted(self._select_groups(queue)), GROUP_CONCURRENCY)
+        placement = self._fence.placement
+        member_index = placement.member_indexes.get(self._settings.name, -1)
+        indexes = sorted(  # Third copies come last, since the space may not suffice for them.
+            self._select_groups(queue),
+            key=lambda index: (makes_third_copies(placement, index, member_index), index),
+        )
+        await run_for_each(try_group, indexes, GROUP_CONCURRENCY)
         if queue.is_rebalancing and self._has_surplus:
             epoch = self._fence.placement.epoch
             try:
