@@ -25,7 +25,7 @@ Chunk files are in directories by their first byte, so listing a group reads one
 With one table, a node that returns after 20 s would be given arbitrary groups and copy a whole disk. So each group has
 *homes*, which only joining and draining change, and *owners*, which replace a dead home with a substitute. A returning
 node gets its own groups back and copies only what it missed. Substitutes are balanced by the count of substitutions
-alone: the 32 groups of one node in 16 go to all 15 others, at most 3 to each.
+alone: the 32 groups of one node in 16 go to all 15 others, at most 3 to each. A [full home](full-disks.md) gets a substitute too.
 
 ## Wrong guesses
 
