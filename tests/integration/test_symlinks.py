@@ -35,7 +35,7 @@ OBSERVER = """
     root = sys.argv[1]
     is_local = root != os.environ.get("PINCH_DATA")
     prefix = root if is_local else os.environ["PINCH_VERSION"]
-    filesystem = fsspec.filesystem("file") if is_local else fsspec.filesystem("pinch", follow_symlinks=False)
+    filesystem = fsspec.filesystem("file" if is_local else "pinch")
     dataset = None if is_local else pinch.open()
 
     def capture_result(function, *arguments):
@@ -49,7 +49,10 @@ OBSERVER = """
 
     def describe_entry(entry):
         size = 0 if filesystem.isdir(entry["name"]) else entry["size"]
-        return entry["name"].removeprefix(prefix), entry["type"], entry["islink"], size
+        # In Pinch's listing, a symlink has its target's type. LocalFileSystem gives that only in `info`.
+        is_followed = is_local and os.path.exists(entry["name"])
+        kind = filesystem.info(entry["name"])["type"] if is_followed else entry["type"]
+        return entry["name"].removeprefix(prefix), kind, entry["islink"], size
 
     def observe_path(path):
         full_path = f"{root}/{path}"
@@ -92,7 +95,7 @@ OBSERVER = """
     print(json.dumps({
         "paths": {path: observe_path(path) for path in sys.argv[2:]},
         "walk": sorted((path[len(root):], sorted(names)) for path, _, names in os.walk(root)),
-        "find": [name.removeprefix(prefix) for name in filesystem.find(prefix)],
+        "find": [name.removeprefix(prefix) for name in filesystem.find(prefix, follow_symlinks=False)],
         "keys": [asyncio.run(list_keys(name)) for name in ("", "latest/", "raw")],
     }))
 """
