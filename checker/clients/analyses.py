@@ -35,7 +35,7 @@ def pin_nested_commands(workflow: Workflow) -> None:
 def swallow_nested_failure(workflow: Workflow) -> None:
     inner = f"pinch run $VERSION {FAILING_LIMITS} -- cksum {{data}}/{RECORDING_PATH} >&2; echo $?"
     workflow.write_files("", {"analysis.sh": inner.encode()})
-    script = "pinch run $VERSION -- sh analysis.sh"
+    script = "pinch run $VERSION --no-mount -- sh analysis.sh"  # The inner run has its own mount and limits.
     workflow.run_failing_step("nested run", script, "69\n")
     analysis = f"mkdir result; cat {{data}}/{RECORDING_PATH} > result/copy; pinch publish result $DATASET"
     workflow.run_failing_step(

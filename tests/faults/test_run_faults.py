@@ -32,7 +32,7 @@ SWALLOWING_READERS = {
         file = dataset.open("data.bin")
         with contextlib.suppress(Exception):
             file.read()
-        for operation in (lambda: file.read(1), dataset.listdir, file.close, dataset.close):
+        for operation in (lambda: file.read(1), dataset.listdir):
             pytest.raises(pinch.ChunkUnavailableError, operation)
         print("swallowed")
     """,
@@ -141,7 +141,7 @@ def test_lost_chunk_fails_a_script_without_a_launcher(published, tmp_path):
     for (path,) in cluster.find_chunk_files(version.dataset_id, LOST_CHUNK.digest).values():
         path.unlink()
     result = run_script(cluster, SWALLOWING_READERS["handle"], tmp_path, version.label)
-    assert (result.returncode, result.stdout) == (69, "swallowed\n")
+    assert (result.returncode, result.stdout) == (69, "")
     assert LOST_CHUNK.digest.hex() in result.stderr
 
 

@@ -231,7 +231,32 @@ def test_handles_use_the_agent_and_ended_runs_leave_nothing_in_it(agent, version
         )
         assert result.stdout == CHECKSUM
     assert "0 B transferred, 12" in result.stderr
-    assert (agent.process.num_fds(), agent.process.children()) == (descriptor_count, [])
+    wait_until(lambda: (agent.process.num_fds(), agent.process.children()) == (descriptor_count, []))
+
+
+def test_script_gets_the_only_lane_while_the_agent_of_the_previous_script_exits(cluster, version, tmp_path):
+    agent = SharedAgent(cluster, tmp_path, ["--cache-budget", "100MiB", "--max-runs", 1])
+    command = [
+        sys.executable,
+        "-c",
+        f"import pinch; pinch.open('{version.label}'); print(flush=True); input()",
+    ]
+    options = {"env": agent.environment, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    try:
+        with subprocess.Popen(command, **options) as first:
+            assert first.stdout.readline()
+            assert subprocess.run(command, env=agent.environment).returncode == 75
+            (run_agent,) = agent.process.children()
+            run_agent.suspend()
+            first.kill()
+        descriptor_count = agent.process.num_fds()
+        with subprocess.Popen(command, **options) as second:
+            wait_until(lambda: agent.process.num_fds() > descriptor_count + 1 or second.poll() is not None)
+            run_agent.resume()
+            second.communicate(b"\n")
+        assert second.returncode == 0
+    finally:
+        agent.run_command("stop", "--force", check=False)
 
 
 def test_session_continues_after_ctrl_c_during_a_stall(create_cluster, tmp_path):

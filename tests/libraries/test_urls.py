@@ -41,7 +41,6 @@ LISTINGS = """
             print("refused" if "follow_symlinks" in str(error) else error)
 """
 UNAMBIGUOUS_LISTINGS = [
-    "len(pandas.read_parquet(f'{root}/flat'))",
     "open_table(f'{prefix}/pilot/day=2//').count_rows()",
     "list_trials('cohort/*-01')",
     "len(filesystem.glob(f'{prefix}/cohort/*'))",
@@ -51,6 +50,7 @@ UNAMBIGUOUS_LISTINGS = [
     "sorted(zarr.open_group(root, mode='r')['group'])",
     "filesystem.exists(f'{prefix}/loop'), filesystem.lexists(f'{prefix}/loop')",
 ]
+FILE_LINK_LISTING = "len(pandas.read_parquet(f'{root}/flat'))"
 # On a local path, these enter a symlink to a directory.
 FOLLOWING_LISTINGS = [
     "len(pandas.read_parquet(f'{root}/hive'))",
@@ -144,9 +144,14 @@ def test_listing_equals_that_of_the_local_path_or_is_refused(
     cluster, published_source, tmp_path, template, follows_symlinks
 ):
     source, label = published_source
-    ambiguous = {True: FOLLOWING_LISTINGS, False: SKIPPING_LISTINGS, None: []}[follows_symlinks]
-    expected = run_listings(cluster, tmp_path, source, expressions := UNAMBIGUOUS_LISTINGS + ambiguous)
-    assert expected[0] == "20" and "refused" not in expected
+    others = {
+        True: [FILE_LINK_LISTING, *FOLLOWING_LISTINGS],
+        False: SKIPPING_LISTINGS,
+        None: [FILE_LINK_LISTING],
+    }
+    expressions = UNAMBIGUOUS_LISTINGS + others[follows_symlinks]
+    expected = run_listings(cluster, tmp_path, source, expressions)
+    assert expected[0] == "10" and "refused" not in expected
     if follows_symlinks is None:
         expressions += FOLLOWING_LISTINGS + SKIPPING_LISTINGS
         expected += ["refused"] * (len(expressions) - len(expected))

@@ -12,12 +12,12 @@ from tests.support.users import NOBODY_ID
 MOCK_AGENT = """
 import os, sys
 from pinch.worker.ipc.launch import create_listener
-from pinch.worker.ipc.messages import Greeting, encode_packet
+from pinch.worker.ipc.messages import PROTOCOL_VERSION, Greeting, encode_packet
 
 os.setuid(int(sys.argv[2]))
 listener = create_listener(sys.argv[1])
 print(flush=True)
-listener.accept()[0].send(encode_packet((0, Greeting(8, 2, None))))
+listener.accept()[0].send(encode_packet((0, Greeting(8, 2, None, PROTOCOL_VERSION, b"", False))))
 """
 
 

@@ -56,7 +56,6 @@ class EnclosingRun(msgspec.Struct, frozen=True):
     """All fields are empty outside a run."""
 
     agent_address: str = ""
-    version_label: str = ""
     pins: Pins = {}  # They apply if the agent is out of reach.
 
     def pin_reference(self, reference: str, config: ClientConfig) -> PinnedReference:
@@ -93,7 +92,7 @@ def check_runs(agent_addresses: list[str]) -> None:
     for address in dict.fromkeys(agent_addresses):
         failure, is_agent_lost = None, False
         try:
-            channel = Channel(address)
+            channel = Channel(address, checks_protocol=False)
         except UnavailableError as error:
             is_agent_lost = isinstance(error, AgentLostError)
         else:
@@ -134,8 +133,7 @@ def get_launcher_agent_address() -> str:
 
 
 def find_enclosing_run() -> EnclosingRun:
-    label = os.environ.get(VERSION_VARIABLE, "")
-    return EnclosingRun(get_launcher_agent_address(), label, read_inherited_pins())
+    return EnclosingRun(get_launcher_agent_address(), read_inherited_pins())
 
 
 def pin_reference(reference: str, config: ClientConfig) -> str:

@@ -2,7 +2,7 @@
 
 A reader sends (request ID, message). The agent answers with (request ID, reply), except to notifications.
 Both must have the same PROTOCOL_VERSION. So that a mismatch can be reported, no release changes Failure,
-ReportFailure, Done, or the position of the number in Greeting.
+ReportFailure, GetFailure, Done, or the position of the number in Greeting.
 """
 
 import os

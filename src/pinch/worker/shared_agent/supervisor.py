@@ -7,10 +7,12 @@ import contextlib
 import functools
 import importlib
 import os
+import select
 import selectors
 import signal
 import socket
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,6 +57,7 @@ from pinch.worker.shared_agent.store import BlockStore, Lane
 JOB_POLL_SECONDS = 0.5
 EXIT_POLL_SECONDS, MAX_EXIT_POLL_COUNT = 0.002, 2500
 ACCEPT_RETRY_SECONDS = 0.1
+ENDING_RUN_TIMEOUT_SECONDS = 10
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
 
 
@@ -104,7 +107,8 @@ class Supervisor:
         self._handle_signals()
         while self._stop_requester is None and (self._runs or not self._is_terminating):
             for key, _ in self._selector.select(JOB_POLL_SECONDS if self._is_in_job else None):
-                key.data()
+                if self._selector.get_map().get(key.fd) is key:  # An earlier callback may have ended its run.
+                    key.data()
             self._check_session_leader()
         self._listener.close()  # Later runs have private agents. Freeing the cache takes long.
         for run in self._runs.values():
@@ -195,6 +199,8 @@ class Supervisor:
         if launch.protocol_version != PROTOCOL_VERSION:
             raise UsageError(VERSION_ERROR)
         run_count = self._layout.max_run_count
+        if len(self._runs) == run_count:
+            self._wait_for_ending_run()
         lane_index = min(set(range(run_count)) - self._runs.keys(), default=None)
         if lane_index is None:
             raise AdmissionError(
@@ -219,6 +225,17 @@ class Supervisor:
         callback = functools.partial(self._end_run, lane_index)
         self._selector.register(agent.connection, selectors.EVENT_READ, callback)
 
+    def _wait_for_ending_run(self) -> None:
+        """A script exits before its agent does, and the next script may start at once."""
+        lane_indexes = {
+            run.agent.connection.fileno(): lane_index
+            for lane_index, run in self._runs.items()
+            if wait_for_events([run.owner.fileno()], select.POLLHUP, 0)
+        }
+        if lane_indexes:
+            for descriptor in wait_for_events(lane_indexes, select.POLLIN, ENDING_RUN_TIMEOUT_SECONDS):
+                self._end_run(lane_indexes[descriptor])
+
     def _end_run(self, lane_index: int) -> None:
         run = self._runs.pop(lane_index)
         self._selector.unregister(run.agent.connection)
@@ -234,6 +251,13 @@ class Supervisor:
 
     def _reap_agents(self) -> None:
         self._hung_pids = {pid for pid in self._hung_pids if not os.waitpid(pid, os.WNOHANG)[0]}
+
+
+def wait_for_events(descriptors: Iterable[int], events: int, timeout_seconds: float) -> list[int]:
+    poller = select.poll()
+    for descriptor in descriptors:
+        poller.register(descriptor, events)
+    return [descriptor for descriptor, _ in poller.poll(timeout_seconds * 1000)]
 
 
 def send_reply(connection: socket.socket, reply: Reply) -> None:
