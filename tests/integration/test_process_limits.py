@@ -127,13 +127,18 @@ def compare_content(cluster, version, prefix):
     )
 
 
+def check_success_or_remedy(result):
+    """The mount server starts its first thread while the analysis starts."""
+    message = {0: b"", 69: b"cannot start a thread: raise the limit", 75: b"cannot start a process: raise"}
+    assert message[result.returncode] in result.stderr and b"Traceback" not in result.stderr, result.stderr
+
+
 def test_run_near_the_process_limit_of_a_job_is_refused_or_succeeds(cluster, version):
     statuses = []
     for limit in range(1, 13):
         with create_pids_cgroup(limit) as (_, prefix):
             result = compare_content(cluster, version, prefix)
-        assert result.returncode in (0, 75) and b"Traceback" not in result.stderr, (limit, result.stderr)
-        assert result.returncode == 0 or b"limit on the processes" in result.stderr, (limit, result.stderr)
+        check_success_or_remedy(result)
         statuses.append(result.returncode)
     assert (statuses[0], statuses[-1]) == (75, 0)
 
@@ -191,7 +196,6 @@ def test_run_near_the_process_limit_of_a_user_is_refused_or_succeeds(cluster, ve
             result = subprocess.run(
                 command, env=environment, input=content, capture_output=True, timeout=TIMEOUT_SECONDS
             )
-            assert result.returncode in (0, 75) and b"Traceback" not in result.stderr, (limit, result.stderr)
-            assert result.returncode == 0 or b"`ulimit -u`" in result.stderr, (limit, result.stderr)
+            check_success_or_remedy(result)
             statuses.append(result.returncode)
     assert (statuses[0], statuses[-1]) == (75, 0)

@@ -1,6 +1,7 @@
 """The steps of a run whose agent has started: mount, run the analysis, and write the final record."""
 
 import contextlib
+import functools
 import os
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
@@ -118,10 +119,8 @@ class Launcher:
 
     def run_analysis(self, search_paths: dict[str, str], broker: MemoryBroker | None) -> AnalysisEnd:
         """Return once all of the run's processes have ended. `search_paths` has the user's variables."""
-        forbids_id_changes = self._mounts.is_hidden_from_other_ids() and not self._plan.options.allows_setuid
-        analysis = Analysis(
-            self._create_job(search_paths), self._mounts.get_connections(), forbids_id_changes
-        )
+        before_exec = functools.partial(self._mounts.prepare_process, self._plan.options.allows_setuid)
+        analysis = Analysis(self._create_job(search_paths), self._mounts.get_connections(), before_exec)
         self._listener.enable_signal()
         self._detector.start_thread()
         if broker:

@@ -4,6 +4,7 @@ import contextlib
 import os
 
 from pinch.common.errors import UsageError
+from pinch.common.system.linux import forbid_id_changes
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import has_single_user_namespace, read_cpu_seconds
 from pinch.model.protocol import Version
@@ -81,12 +82,15 @@ class RunMounts(contextlib.ExitStack):
         """Return the /dev/fuse descriptor of each server, by its process ID."""
         return {mount.server.pid: mount.connection for mount in self._mounts}
 
-    def is_hidden_from_other_ids(self) -> bool:
-        """Whether a process that changes its user or group ID would find a mount's files absent.
-
-        In a user namespace with one ID, such a change fails.
-        """
-        return not all(map(allows_other_ids, self.directories)) and not has_single_user_namespace()
+    def prepare_process(self, allows_setuid: bool) -> None:
+        """Call this in the analysis's process, before its exec. It may wait for a server."""
+        if has_single_user_namespace():  # No change of ID is possible there.
+            # Until its first stat, a mount's root belongs to user 0. If that is unmapped, writes get EACCES.
+            for directory in self.directories[:1]:
+                with contextlib.suppress(OSError):
+                    os.stat(directory)
+        elif not (allows_setuid or all(map(allows_other_ids, self.directories))):
+            forbid_id_changes()  # With another ID, a process would find the files absent.
 
     def get_changed_directory(self) -> str | None:
         return next((mount.directory for mount in self._mounts if mount.has_changes()), None)
