@@ -40,7 +40,7 @@ def test_publish_inside_a_failed_run_is_refused(cluster, label, tmp_path, fault)
     outcome = analysis.finish({"refused write": 74, "none": 0}.get(fault, 69), "\n")
     # No command runs after the server's death.
     assert outcome.stdout.split() == {"none": [f"{name}@1", "0"], "mount server": []}.get(fault, ["69"])
-    assert (cluster.run_pinch("cat", f"{name}@latest/count", check=False).returncode == 0) == (fault == "none")
+    assert (cluster.run_pinch("cat", f"{name}@1/count", check=False).returncode == 0) == (fault == "none")
 
 
 @pytest.mark.parametrize("fault", ["failed read", "mount server"])

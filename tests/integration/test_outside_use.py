@@ -166,6 +166,18 @@ def test_outside_use_is_detected_with_any_mount_option(cluster, version, on_node
     assert run_job(cluster, on_node, job_directory, "root", script).stdout.split() == expected
 
 
+def test_outside_use_is_detected_if_a_container_image_has_the_sentinel(
+    cluster, version, on_node, job_directory
+):
+    """overlayfs does not update the atime of a file in a lower layer."""
+    script = f"""mkdir lower upper work; mount --bind lower $PINCH_MOUNT_ROOT
+        pinch run {version.label} true; umount $PINCH_MOUNT_ROOT
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none $PINCH_MOUNT_ROOT
+        hold_run first {version.label}; hold_run second {version.label}; end_run first
+        test ! -e $(cat second.path); end_run second"""
+    assert run_job(cluster, on_node, job_directory, "root", script).stdout.split() == ["first:0", "second:69"]
+
+
 def test_run_is_refused_if_no_file_system_records_lookups(cluster, version, on_node, job_directory):
     script = f"""for path in $PINCH_MOUNT_ROOT /dev/shm; do mount -t tmpfs -o noatime none $path; done
         pinch run {version.label} true || echo $?

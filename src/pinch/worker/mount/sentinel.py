@@ -80,6 +80,8 @@ class Sentinel:
 
     def __init__(self, link_paths: list[str], mount_path: str) -> None:
         self._mount_path = mount_path
+        for path in link_paths:  # overlayfs updates the atime only of a file that it has copied up.
+            os.chown(path, -1, -1, follow_symlinks=False)
         descriptors = [os.open(path, os.O_PATH | os.O_NOFOLLOW) for path in link_paths]
         self._atimes_ns = {descriptor: os.fstat(descriptor).st_atime_ns for descriptor in descriptors}
         if abs(time.time() - max(self._atimes_ns.values()) / 10**9) < CLOCK_TICK_SECONDS:
