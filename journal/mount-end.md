@@ -20,7 +20,9 @@ Only the mount's owner accepts writes, after its server has closed without a fai
 The marks of replaced files no longer have to be true after a kill, since `adopt` recomputes them. That removed the write of the state before each deletion of a replacement.
 
 The ordering first made runs 20 times slower when they rename a file of the version and then create one: each creation wrote and synced the whole state.
-Such a rename now appends one line to the state, without a sync. Renames of directories and of patched files still write all of it.
+Such a rename now appends one line to the state, without a sync. So does a deletion or rewrite: a random test of kills found a replaced file of the version back at its path, after its replacement was renamed.
+With that, 120 seeds of the test passed; before it, 44 of 45 of a version without deletions.
+Renames of directories and of patched files still write all of it.
 Seconds for 2,000 files of 8 kB under `pinch run`, alternately, on loopback and ext4, at a load average of about 40 on 32 cores:
 
 | Loop | 9fa215b | With the ordering | 9fa215b, later | With appended renames |

@@ -10,8 +10,8 @@ import zlib
 import psutil
 import pytest
 
-from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.support.cluster import PINCH_COMMAND
+from tests.support.mounts import get_helpers, start_mount
 from tests.support.runs import write_script
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until

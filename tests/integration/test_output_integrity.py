@@ -12,7 +12,7 @@ from pinch.worker.mount.mountpoint import is_mounted
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.mounts import PIPES, get_helpers, start_mount
 from tests.support.runs import Analysis
-from tests.support.trees import create_random_bytes
+from tests.support.trees import create_random_bytes, write_tree
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 FILES = {name: create_random_bytes(100_000, name) for name in ("first", "second", "sessions/third")}
@@ -398,3 +398,40 @@ def test_killed_mount_leaves_a_state_that_existed(cluster, tmp_path, steps, is_r
     cluster.run_pinch("output", "adopt", *tmp_path.glob("output/.pinch-overlay/failed-*"))
     assert run_shell(DESCRIBE_TREE).stdout in states
     assert not [path for path in (tmp_path / "output/.pinch-overlay").iterdir() if path.is_dir()]
+
+
+RANDOM_RENAMES = """
+import contextlib, os, random, sys
+random.seed(sys.argv[1])
+for index in range(150):
+    paths = sorted(f"{parent}/{name}" for parent, *names in os.walk(".") for name in sum(names, []))
+    new_path = f"{random.choice(['.', *filter(os.path.isdir, paths)])}/{random.choice('abcdef')}"
+    with contextlib.suppress(OSError):
+        if (choice := random.random()) < 0.7:
+            os.rename(random.choice(paths), new_path)
+        elif choice < 0.8:
+            (os.rmdir if os.path.isdir(path := random.choice(paths)) else os.unlink)(path)
+        else:
+            with open(new_path, "w") as file:
+                file.write(str(index))
+open("last", "w").close()
+"""
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_killed_mount_keeps_the_changes_that_precede_a_creation(cluster, tmp_path, seed):
+    files = {
+        f"{i}/{j}/{k}": create_random_bytes(3000, i + j + k) for i in "abc" for j in "ab" for k in "abcdef"
+    }
+    version, local_copy = cluster.publish_files(files), write_tree(tmp_path / "local", files)
+    subprocess.run([sys.executable, "-c", RANDOM_RENAMES, str(seed)], cwd=local_copy, check=True)
+    with start_mount(cluster, version, tmp_path) as mount:
+        code = f"{RANDOM_RENAMES}os.kill({get_helpers(mount)[1].pid}, 9)"
+        subprocess.run([sys.executable, "-c", code, str(seed)], cwd=tmp_path / "data", check=True)
+        assert mount.wait(TIMEOUT_SECONDS) == 69
+    cluster.run_pinch("output", "adopt", *tmp_path.glob("output/.pinch-overlay/failed-*"))
+    options = ["--output-directory", tmp_path / "output", "--max-fetch", "100%"]
+    result = cluster.run_pinch(
+        "run", version.label, *options, "diff", "-r", "{data}", local_copy, check=False
+    )
+    assert result.returncode == 0, result.stdout + result.stderr

@@ -13,8 +13,8 @@ import zarr
 
 from pinch.worker.mount.processes import read_start_time
 from pinch.worker.mount.standalone import guard
-from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.libraries.launching import create_variables
+from tests.support.mounts import get_helpers, start_mount
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 VALUES = np.arange(1, 8 * 50_000 + 1).reshape(8, -1)

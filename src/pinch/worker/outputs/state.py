@@ -63,7 +63,7 @@ def load_state(directory: str) -> State | None:
     """Raises OSError and msgspec.DecodeError."""
     try:
         with open(f"{directory}/{STATE_NAME}", "rb") as file:
-            first_line, *rename_lines = file.read().split(b"\n")
+            first_line, *move_lines = file.read().split(b"\n")
     except (FileNotFoundError, NotADirectoryError):
         return None
     state = msgspec.json.decode(first_line, type=State)
@@ -74,22 +74,22 @@ def load_state(directory: str) -> State | None:
     step, state.pending_step = state.pending_step, None
     if step and not os.path.lexists(f"{directory}/{decode_path(step.removed_path)}"):
         state.changes, state.directory_times = step.changes, step.directory_times
-    if rename_lines[:-1]:  # The last one is empty or incomplete.
-        state.changes = _apply_renames(state.changes, rename_lines[:-1])
+    if move_lines[:-1]:  # The last one is empty or incomplete.
+        state.changes = _apply_moves(state.changes, move_lines[:-1])
     state.has_unknown_inputs |= not state.writer_run_id
     return state
 
 
-def append_rename(directory: str, changes: list[Change]) -> None:
-    """Record a rename of a version's file, in constant time and without a sync. `replace_state` clears these.
+def append_move(directory: str, changes: list[Change]) -> None:
+    """Record that an entry of the version has left its path, in constant time and without a sync.
 
-    The last of `changes` describes the file. The others hide entries of the version.
+    The last of `changes` describes the entry, with an empty path if it is deleted. The others have no source.
     """
     with open(f"{directory}/{STATE_NAME}", "ab") as file:
         file.write(msgspec.json.encode(changes) + b"\n")
 
 
-def _apply_renames(changes: list[Change], lines: list[bytes]) -> list[Change]:
+def _apply_moves(changes: list[Change], lines: list[bytes]) -> list[Change]:
     hidden_entries = {change.path: change for change in changes if change.source is None}
     entries = {change.path: change for change in changes if change.source is not None}
     paths = {change.source: change.path for change in entries.values()}
@@ -101,7 +101,8 @@ def _apply_renames(changes: list[Change], lines: list[bytes]) -> list[Change]:
         hidden_entries |= {change.path: change for change in hiding_changes}
         if (old_path := paths.get(file.source, "")) in entries and entries[old_path].source == file.source:
             del entries[old_path]
-        entries[file.path], paths[file.source] = file, file.path
+        if file.path:
+            entries[file.path], paths[file.source] = file, file.path
     return [*hidden_entries.values(), *entries.values()]
 
 

@@ -27,11 +27,11 @@ def describe_node(node: Node, source: File) -> Change:
     return Change(path, source_path, node.mode, node.size, node.mtime_ns, node.inherited, node.has_patch)
 
 
-def describe_rename(node: Node, source: File, old_parent: Node, old_name: bytes) -> list[Change]:
-    """Return the records for `append_rename`."""
+def describe_move(node: Node, source: File, old_parent: Node, old_name: bytes) -> list[Change]:
+    """Return the records for `append_move`, for a node that is renamed or deleted."""
     changes = [
         Change(quote_from_bytes(join_path(parent.path, name)))
-        for parent, name in ((old_parent, old_name), node.links[0])
+        for parent, name in ((old_parent, old_name), *node.links)
         if name in parent.hidden_names
     ]
     return [*changes, describe_node(node, source)]

@@ -19,7 +19,7 @@ from pinch.model.manifest import File, Manifest, join_path
 from pinch.model.protocol import Version
 from pinch.worker.mount.fuse.kernel import MAX_NAME_BYTES, OperationError
 from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
-from pinch.worker.mount.overlay.records import describe_rename, get_directory_times, iterate_changes
+from pinch.worker.mount.overlay.records import describe_move, get_directory_times, iterate_changes
 from pinch.worker.mount.overlay.retained_files import RetainedFiles
 from pinch.worker.outputs.directory import OutputDirectory
 from pinch.worker.outputs.snapshot import (
@@ -29,7 +29,7 @@ from pinch.worker.outputs.snapshot import (
     link_file,
     sync_path,
 )
-from pinch.worker.outputs.state import Change, PendingStep, append_rename
+from pinch.worker.outputs.state import Change, PendingStep, append_move
 
 
 class Overlay:
@@ -137,6 +137,7 @@ class Overlay:
         if node.has_patch:
             os.unlink(self.get_stored_path(node))
         parent.detach_child(name)
+        self._record_move(node, parent, name)
         node.ctime_ns = self._touch_directory(parent)
         self.release_descriptor(node)  # It may have another name.
 
@@ -184,13 +185,18 @@ class Overlay:
             self.save_changes()
         else:
             rename_node()
+            if replaced:
+                self._record_move(replaced, new_parent, new_name)
             # A patch would need a sync, and a directory changes the paths of other records.
-            if node.source and not (node.has_patch or node.is_directory or self._has_unsaved_renames):
-                append_rename(self.output.path, describe_rename(node, node.source, parent, name))
-            else:
-                self._has_unsaved_renames |= is_recorded
+            self._has_unsaved_renames |= is_recorded and (node.has_patch or node.is_directory)
+            self._record_move(node, parent, name)
         if replaced:
             self.release_descriptor(replaced)
+
+    def _record_move(self, node: Node, old_parent: Node, old_name: bytes) -> None:
+        """With unsaved renames, the next change on disk saves the whole state first."""
+        if node.source and not self._has_unsaved_renames:
+            append_move(self.output.path, describe_move(node, node.source, old_parent, old_name))
 
     def save_changes(self, includes_times: bool = False) -> None:
         """Unless `includes_times`, the mtime of a directory alone is no reason to write the state."""
@@ -456,6 +462,8 @@ class Overlay:
             self._rewritten_nodes.add(node)
             os.rename(self.get_stored_path(node), self._get_child_path(*node.links[0]))
             node.hide_source()
+            *hiding_changes, change = describe_move(node, node.source, *node.links[0])
+            append_move(self.output.path, [*hiding_changes, Change("", change.source)])
             node.source, node.has_patch, node.is_stored = None, False, True
             del self.version_nodes[node.node_id]
             self._store_attributes(node)
