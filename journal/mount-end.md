@@ -31,6 +31,8 @@ Seconds for 2,000 files of 8 kB under `pinch run`, alternately, on loopback and 
 | Rewrite each | 1.83, 2.10, 1.90 | 2.06, 1.30, 1.43 | | |
 | Rename each, and write a new one | 1.46, 0.97, 1.48 | 25.3, 25.6, 39.6 | 1.36, 1.82, 1.86 | 1.32, 1.70, 1.59 |
 
+With deletions and rewrites appended too, on a quieter machine, the second loop took 0.88, 0.87 and 0.93 s against 0.87, 0.91 and 0.87 s at 9fa215b, and the third 0.90, 0.93 and 0.84 s against 0.89, 0.85 and 0.75 s.
+
 ## Adoption
 
 | Option for a `failed-*` directory | Verdict |
