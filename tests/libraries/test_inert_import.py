@@ -67,3 +67,31 @@ def test_read_installs_no_wrapper_hook_or_handler(cluster, tmp_path):
         Analysis(cluster, label, PREAMBLE + READ, tmp_path, ["--no-mount"], [label]).finish().stdout
         == result.stdout
     )
+
+
+def test_dask_is_unchanged_and_shares_the_result_of_a_program(cluster, tmp_path):
+    """Only the first client reads a dataset, and the scheduler is in its process."""
+    code = """
+        import subprocess, sys, distributed
+
+        def run_program(client):
+            return client.submit(subprocess.check_output, ["date", "+%N"])
+
+        if len(sys.argv) == 2:
+            options = {"dashboard_address": None, "protocol": "tcp", "host": "127.0.0.1"}
+            classes = distributed.Client, distributed.Scheduler, distributed.Worker, subprocess.Popen
+            with distributed.Client(processes=False, **options) as client:
+                methods = [dict(vars(item)) for item in classes]
+                import pinch
+                pinch.open(sys.argv[1]).open("value").read()
+                print((future := run_program(client)).result(), flush=True)
+                subprocess.run([sys.executable, *sys.argv, client.scheduler.address], env={}, check=True)
+                assert methods == [dict(vars(item)) for item in classes]
+        else:
+            with distributed.Client(sys.argv[2]) as client:
+                print(run_program(client).result())
+    """
+    result = run_script(cluster, code, tmp_path, cluster.publish_files({"value": b"1"}).label)
+    assert result.returncode == 0, result.stderr
+    first_output, second_output = result.stdout.splitlines()
+    assert first_output == second_output

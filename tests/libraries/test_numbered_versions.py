@@ -91,6 +91,30 @@ def test_dask_keys_differ_between_versions(cluster, sources, tmp_path):
     assert len(set(keys)) == len(keys) == 18, first.stderr
 
 
+@pytest.mark.pinned
+def test_copies_of_a_file_system_equal_it(cluster, sources, tmp_path):
+    code = """
+        import copy, pickle, sys, fsspec
+        from tests.libraries.version_readers import Archive
+
+        url = f"pinch://{sys.argv[1]}"
+        for filesystem in (
+            fsspec.filesystem("pinch"),
+            fsspec.filesystem("reference", fo={"value": [f"{url}/value"]}),
+            fsspec.filesystem("dir", path=sys.argv[1], target_protocol="pinch"),
+            fsspec.filesystem("zip", fo=f"{url}/archive.zip"),
+            Archive(f"{url}/archive.zip"),
+        ):
+            path = f"{url}/value" if filesystem.protocol == "pinch" else "value"
+            assert filesystem.cat_file(path) == b"1"
+            json_copy = fsspec.AbstractFileSystem.from_json(filesystem.to_json())
+            for item in (pickle.loads(pickle.dumps(filesystem)), copy.deepcopy(filesystem), json_copy):
+                assert (item, hash(item), item.cat_file(path)) == (filesystem, hash(filesystem), b"1")
+    """
+    label = cluster.publish_directory(sources[0]).label
+    run_command(cluster, [sys.executable, write_script(tmp_path, code), label], tmp_path)
+
+
 def test_no_query_takes_a_name_for_an_absent_path(cluster, tmp_path):
     code = """
         import sys, fsspec, pinch, pytest
