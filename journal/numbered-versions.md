@@ -45,8 +45,8 @@ Behaving exactly as `LocalFileSystem` by default was simpler, but pandas would t
 named only the storage option. `xarray.open_mfdataset` with zarr 3 raises `TypeError` for any storage option with a pattern, so the message
 also names `FSSPEC_PINCH`.
 
-Two checks still read frames: whether an `OSError` came from a signal handler, and whether `h5py.File` is the caller that reopens a handle. Both
-choose only between an error and a read of the right bytes.
+Two checks still read frames: whether an `OSError` came from a signal handler, and whether `h5py.File` is the caller that reopens a handle. The
+first chooses which error is raised. The second belongs to the refusal of linked files, which go wrong with any local file object too.
 
 ## One protocol number
 

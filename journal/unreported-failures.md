@@ -1,5 +1,7 @@
 # Failures that no exit status reports
 
+[unswallowable-failures.md](unswallowable-failures.md) has replaced this design.
+
 **Problem.** Without a launcher, the exit handler of `import pinch` was the only report of a swallowed failure, and it asked only
 the agent. `tests/libraries/test_unreported_failures.py` and `test_linked_files.py` got a wrong result with status 0 from:
 

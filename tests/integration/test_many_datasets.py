@@ -6,6 +6,8 @@ import pytest
 
 from tests.support.runs import Analysis
 
+pytestmark = pytest.mark.low_load
+
 MIB = 1 << 20
 DATASET_COUNT, FILE_COUNT = 20, 2000
 

@@ -24,6 +24,8 @@ from tests.integration.test_budget import run_in_cgroup
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes, write_tree
 
+pytestmark = pytest.mark.low_load
+
 MIB = 1 << 20
 PREAMBLE = """
     import gc, multiprocessing, os, random, sys

@@ -37,7 +37,7 @@ def open_location(
     if "@" not in reference and not allows_bare_name:
         suffix = f"/{os.fsdecode(full_path)}"
         raise UsageError(
-            f"{reference!r} names no version, and this command is in no `pinch run` that has resolved it: "
+            f"{reference!r} names no version, and no enclosing `pinch run` has one for that dataset: "
             f"write {reference}@NUMBER{suffix}, {reference}@TAG{suffix} or {reference}@latest{suffix}"
         )
     with contextlib.ExitStack() as stack:

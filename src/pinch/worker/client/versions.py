@@ -1,4 +1,4 @@
-"""Turns the reference that an analysis has written into one that the agent may open."""
+"""Finds the version number for a name or a tag, and refuses a URL without one."""
 
 import contextlib
 import os
@@ -7,7 +7,7 @@ from pinch.common.errors import UnavailableError, UsageError
 from pinch.model.names import parse_reference
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, ListVersions, VersionList
-from pinch.worker.ipc.pins import create_pin_key, read_inherited_pins
+from pinch.worker.ipc.pins import find_label, read_inherited_pins
 
 
 def has_number(reference: str) -> bool:
@@ -26,8 +26,7 @@ def check_url_reference(reference: str, path: str) -> None:
 
 def find_inherited_label(reference: str) -> str | None:
     """Return NAME@NUMBER if the launcher from which this process has its environment resolved `reference`."""
-    pin = read_inherited_pins().get(create_pin_key(*parse_reference(reference)))
-    return pin and pin.label
+    return find_label(read_inherited_pins(), reference)
 
 
 def find_opened_label(name: str) -> str | None:

@@ -22,8 +22,7 @@ from pinch.worker.ipc.messages import (
     OpenVersion,
     RunEndedError,
 )
-from pinch.worker.ipc.pins import VERSION_VARIABLE as VERSION_VARIABLE
-from pinch.worker.ipc.pins import Pins, create_pin_key, read_inherited_pins
+from pinch.worker.ipc.pins import VERSION_VARIABLE, Pins, find_label, read_inherited_pins
 
 # The agent addresses of all runs from whose analyses a process descends, the outermost first.
 RUNS_VARIABLE = "PINCH_RUNS"
@@ -59,8 +58,8 @@ class EnclosingRun(msgspec.Struct, frozen=True):
     pins: Pins = {}  # They apply if the agent is out of reach.
 
     def pin_reference(self, reference: str, config: ClientConfig) -> PinnedReference:
-        """Resolve `reference` as a handle would. Raises UsageError for another version than a pinned one."""
-        name, version = parse_reference(reference)
+        """Return the run's version for `reference`, if it has one. Raises UsageError for another version."""
+        name = parse_reference(reference)[0]
         if self.agent_address:
             try:
                 channel = Channel(self.agent_address)
@@ -71,10 +70,10 @@ class EnclosingRun(msgspec.Struct, frozen=True):
                 return PinnedReference(reference)
             except (AgentLostError, RunEndedError, AuthorizationError):
                 pass  # The run has ended or is on another machine, or the command has another token.
-        if pin := self.pins.get(create_pin_key(name, version)):
-            return PinnedReference(pin.label)
+        if label := find_label(self.pins, reference):
+            return PinnedReference(label)
         if name in self.pins:
-            raise create_version_error(self.pins[name].label, reference)
+            raise create_version_error(self.pins[name], reference)
         return PinnedReference(reference)
 
     def check_failure(self) -> None:

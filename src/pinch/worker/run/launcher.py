@@ -25,7 +25,7 @@ from pinch.worker.ipc.messages import (
     Report,
 )
 from pinch.worker.ipc.mount_root import is_version_path, resolve_path
-from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, create_pins, format_pins
+from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, format_pins
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount.mountpoint import list_mounts
 from pinch.worker.outputs.results import ResultsDirectory, decode_report_path
@@ -100,14 +100,11 @@ class Launcher:
     def _create_job(self, search_paths: dict[str, str]) -> Job:
         labels, directories = [version.label for version in self._versions], self._mounts.directories
         values = create_placeholder_values(labels, directories, self._results.path)
-        pins = dict(self._settings.enclosing_run.pins)
-        for reference, version in zip(self._plan.references, self._versions, strict=True):
-            pins |= create_pins(reference, version.label, version.manifest_digest)
         environment = create_environment(get_original_environment() | search_paths, values) | {
             AGENT_ADDRESS_VARIABLE: self._address,
             RUNS_VARIABLE: " ".join([*self._list_enclosing_addresses(), self._address]),
             VERSION_VARIABLE: labels[0],
-            PINS_VARIABLE: format_pins(self._address, pins),
+            PINS_VARIABLE: format_pins(self._settings.enclosing_run.pins, self._plan.references, labels),
         }
         return Job(
             self._plan.template.expand_placeholders(values),
