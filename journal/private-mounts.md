@@ -25,6 +25,7 @@ So the run must fail. The *sentinel* is a symlink to itself with an mtime in the
   atime changes once under `relatime` whatever its mtime is. On `noatime`, the sentinel leads on to one in `/dev/shm`. That is not the default, because systemd
   removes a user's files there at logout.
 - **`readlink` changes the atime**, so a run recognizes a sentinel by `lstat` alone.
+- **A sentinel in a container image was blind**, although the self-test passed: overlayfs updates no atime in a lower layer. Each run copies it up with `lchown`.
 - **Two first runs race.** One removed the directories of a run without a namespace through the symlink that the other had just created. Setup takes a lock, and only
   when the sentinel is absent.
 - **`os.walk` stats every symlink**, so the parent has mode 0300. So has the parent of the former paths, whose symlinks lead through the sentinel.
@@ -32,6 +33,7 @@ So the run must fail. The *sentinel* is a symlink to itself with an mtime in the
   `resolve_path` follows links up to the parent and no further. One lookup remained, which `strace` found: `glob.escape` turns `[` into a pattern, so `glob` listed the
   working directory and called `stat` on each symlink. `root_dir=` avoids that.
 - **A server that failed to start waited for its launcher**, whose copy of `/dev/fuse` kept the analysis blocked. It exits now, and the launcher kills the run.
+  The launcher's first `stat` of the root, which a user namespace needs, hung in the same way. The analysis's process makes it now, before its exec.
 
 ## Nested runs
 

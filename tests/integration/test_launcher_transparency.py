@@ -1,5 +1,6 @@
 """The analysis gets the environment and the signals that it would get without Pinch."""
 
+import contextlib
 import fcntl
 import json
 import os
@@ -12,6 +13,7 @@ import termios
 
 import pytest
 
+from pinch.common.system.procfs import read_thread_state
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -62,6 +64,33 @@ def test_terminal_signal_reaches_the_analysis(cluster, label, tmp_path, number, 
         wait_until((tmp_path / "started").exists)
         keyboard.write(b"\x03") if number == signal.SIGINT else keyboard.close()
         assert launcher.wait(TIMEOUT_SECONDS) == number + 10
+
+
+@pytest.mark.parametrize("option", ["", "--foreground"])
+def test_command_in_its_own_process_group_reads_no_error_from_the_terminal(cluster, label, tmp_path, option):
+    """As below any wrapper, it is in the background, so its read stops it."""
+    terminal, process_end = pty.openpty()
+    analysis = f"timeout {option} 1d sh -c 'echo $$; read answer; echo \"[$answer]\"'"
+    with (
+        subprocess.Popen(
+            ["bash", "-mc", f"{shlex.join(PINCH_COMMAND)} run {label} -- {analysis}; true"],
+            env=cluster.environment,
+            stdin=process_end,
+            stdout=subprocess.PIPE,
+            stderr=process_end,
+            start_new_session=True,
+            preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY),
+        ) as shell,
+        open(terminal, "wb", buffering=0) as keyboard,
+    ):
+        os.close(process_end)
+        pid = int(shell.stdout.readline())
+        keyboard.write(b"yes\n")
+        if not option:
+            wait_until(lambda: read_thread_state(pid) in (b"T", b""))
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        assert shell.communicate(timeout=TIMEOUT_SECONDS)[0] == (b"[yes]\n" if option else b"")
 
 
 def test_inherited_alarm_reaches_the_analysis(cluster, label, tmp_path):

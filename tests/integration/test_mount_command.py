@@ -54,7 +54,7 @@ def test_mount_ends_cleanly(cluster, version, tmp_path, signal_number):
         process.send_signal(signal_number)
         assert process.wait(TIMEOUT_SECONDS) == 0
         log = process.stderr.read()
-        assert f"output is in {tmp_path}/output" in log
+        assert f"wrote to {tmp_path}/output" in log
         assert "Discard their results" not in log
     assert os.listdir(tmp_path) == ["output"]
     assert (tmp_path / "output/result").read_text() == "saved"
@@ -73,7 +73,7 @@ def test_lazy_unmount_saves_the_output_and_names_any_reader(cluster, version, tm
         detach_mount(str(tmp_path / "data"))
         assert process.wait(TIMEOUT_SECONDS) == 0
         log = process.stderr.read()
-        assert f"output is in {tmp_path}/output" in log
+        assert f"wrote to {tmp_path}/output" in log
         assert ("Discard their results" in log) == has_reader
         assert (f"Discard their results: {reader.pid} (" in log) == has_reader
     wait_until(lambda: os.listdir(tmp_path) == ["output"])
@@ -297,7 +297,7 @@ def test_stop_ignores_an_idle_process_that_shares_the_sender_s_log(cluster, vers
     with start_mount(cluster, version, tmp_path) as process, open(tmp_path / "data/log", "w") as log:
         with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=log, stderr=subprocess.PIPE) as child:
             process.terminate()
-            assert "output is in" in process.stderr.readline()
+            assert "wrote to" in process.stderr.readline()
             assert process.wait(TIMEOUT_SECONDS) == 0
             assert b"Read-only file system" in child.communicate(b"late")[1]
         assert child.returncode == 1

@@ -131,7 +131,7 @@ def test_writes_fetch_nothing(cluster, version, tmp_path):
 def test_default_output_directory_is_private_and_named(cluster, version, tmp_path):
     result = run_shell(cluster, version, "echo two >> notes.txt; echo new > many/result", tmp_path)
     (output_directory,) = tmp_path.iterdir()
-    assert f"output is in {output_directory}: 2 new or rewritten file(s)\n" in result.stderr
+    assert f"wrote to {output_directory}: 2 new or rewritten file(s)\n" in result.stderr
     assert output_directory.stat().st_mode & 0o777 == 0o700
     assert (output_directory / "notes.txt").read_text() == "one\ntwo\n"
     assert (output_directory / "many/result").read_text() == "new\n"

@@ -86,7 +86,7 @@ def list_child_processes(pid):
 
 
 def is_supervisor(process):
-    return Path(f"/proc/{process.pid}/comm").read_text() == "pinch-supervise\n"
+    return Path(f"/proc/{process.pid}/comm").read_text() == "run-supervisor\n"
 
 
 def remove_temporary_directory(directory):

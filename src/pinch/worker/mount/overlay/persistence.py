@@ -88,7 +88,7 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
         overlay.output.remove_state()
         return None
     file_count = sum(not node.is_directory for node in stored)
-    summary = f"output is in {overlay.output.path}: {file_count} new or rewritten file(s)"
+    summary = f"wrote to {overlay.output.path}: {file_count} new or rewritten file(s)"
     stored_paths = {quote_from_bytes(node.path) for node in stored if not node.source}
     if changed_paths := {
         change.path for change in changes if change.source or change.path not in stored_paths
