@@ -71,3 +71,5 @@ The comparison runs once before the upload and once for each base. A save holds 
 - The model's first failure was the model's: it matched exclusions against the names in `--into`'s own path.
 - `--exclude LINK` resolved the symlink, which for a link to `{data}` would have failed that version's active runs. A save now follows none.
 - The first suggested command listed the files of a directory that the run had replaced. Following it would have merged two reruns again, so it names the directory.
+- It then named each new directory, also `a.zarr/c` of an empty array that many tasks fill. The second task got a conflict, and its advice, `--replace`, removed the first
+  region. That suggestion was itself a guess, so the error now prints both commands and says when each applies.

@@ -132,7 +132,7 @@ def test_save_without_a_path_prints_the_command(cluster, version, tmp_path, opti
     script = "rm -r sub-0; put 1 sub-1/result 'new/a b' './-[1]*'"
     directory = run_successfully(cluster, version, tmp_path / "output", script)
     message = assert_refused(
-        cluster, "'./-[[]1][*]' new sub-0 sub-1/result", directory, version.dataset_name, *options
+        cluster, "'./-[[]1][*]' 'new/a b' sub-0 sub-1/result", directory, version.dataset_name, *options
     )
     assert len(cluster.list_versions(version.dataset_name)) == 1
     assert ("--overwrite" in options) == message.endswith("--replace\n")
@@ -140,6 +140,20 @@ def test_save_without_a_path_prints_the_command(cluster, version, tmp_path, opti
     assert cluster.read_files(version.dataset_name).keys() == {*FILES, "sub-1/result", "new/a b", "-[1]*"} - {
         "sub-0/raw.bin"
     }
+
+
+def test_printed_commands_distinguish_regions_from_a_whole_result(cluster, tmp_path):
+    version = cluster.publish_files({"array/zarr.json": b"{}"})
+    name = version.dataset_name
+    for index in range(2):
+        directory = run_successfully(cluster, version, tmp_path / str(index), f"put 1 array/c/{index}")
+        message = assert_refused(
+            cluster, f"stays there: pinch save {directory} {name} array/c\n", directory, name
+        )
+        run_suggested_command(cluster, message)
+    assert sorted(cluster.read_files(name)) == ["array/c/0", "array/c/1", "array/zarr.json"]
+    directory = run_successfully(cluster, version, tmp_path / "many", "put 1 $(seq -f array/c/%g 101)")
+    assert_refused(cluster, f"Run: pinch save {directory} {name} PATTERN...\n", directory, name)
 
 
 def test_replaced_directory_is_suggested_whole(cluster, version, tmp_path):
@@ -152,7 +166,6 @@ def test_change_outside_every_path_prints_the_command(cluster, version, tmp_path
     message = assert_refused(
         cluster, "and 29 more path(s), outside every PATH", directory, version.dataset_name, "result"
     )
-    assert message.endswith(" result sub-1\n")
     run_suggested_command(cluster, message)
     assert len(cluster.read_files(version.dataset_name)) == len(FILES) + 31
 

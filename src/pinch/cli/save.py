@@ -2,7 +2,7 @@
 
 import os
 import shlex
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 import click
@@ -25,7 +25,8 @@ from pinch.tools.saving.selection import escape_path
 from pinch.tools.saving.source import RecordedSource
 from pinch.tools.saving.writer import SaveWriter
 
-MAX_SUGGESTED_PATH_COUNT = 20
+MAX_SUGGESTED_PATH_COUNT = 100
+MISSING_PATH_PROBLEM = "name each PATH that is to become exactly what the run has left there"
 OVERWRITE_REASON = (
     "--overwrite no longer exists. A save now makes its paths exactly what the run has left, and with "
     "--replace that also removes other tasks' files there"
@@ -39,12 +40,22 @@ def format_command(
     return shlex.join(words + ["--replace"] * replaces + [f"--exclude={pattern}" for pattern in exclude])
 
 
-def suggest_paths(paths: list[bytes]) -> list[str]:
-    """Return PATH arguments that cover `paths`. Too many are replaced with their directories."""
-    while len(paths) > MAX_SUGGESTED_PATH_COUNT:
-        depth = max(path.count(b"/") for path in paths)
-        paths = sorted({os.path.dirname(path) if path.count(b"/") == depth else path for path in paths})
+def format_paths(paths: list[bytes]) -> list[str]:
+    """Return PATH arguments. Their directories would be shorter, but may have other tasks' results."""
+    if len(paths) > MAX_SUGGESTED_PATH_COUNT:
+        return ["PATTERN..."]
     return ["./" * path.startswith(b"-") + os.fsdecode(escape_path(path) or b".") for path in paths]
+
+
+def describe_choice(error: OutsideChangesError, suggest: Callable[[list[str]], str]) -> str:
+    """Only the user knows whether a directory is one result, so both commands are printed."""
+    text = "If a directory is one result, such as a whole array, name it, so that no stale file stays there"
+    if error.paths != error.file_paths:
+        text += f": {suggest(format_paths(error.paths))}"
+    return (
+        f"{text}\nIf other tasks write to the same directories, name only this run's files. "
+        f"Run: {suggest(format_paths(error.file_paths))}"
+    )
 
 
 @click.command()
@@ -115,19 +126,16 @@ def command(
             )
         source = RecordedSource(directory, patterns, exclude, prefix)
         check_source(source, name)
-        outside_paths, problem = [b""], ""
         try:
             plan = call_cluster(partial(prepare_save, source, name, replaces, timeout))
         except OutsideChangesError as error:
-            outside_paths, problem = error.paths, f"{error}: name or exclude each"
+            problem = f"{error}: name or exclude each" if patterns else MISSING_PATH_PROBLEM
+            choice = describe_choice(error, lambda more: suggest(selector, paths=[*paths, *more], into=None))
+            raise UsageError(f"{reason}{problem}.\n{choice}") from None
         if not patterns:
-            problem = (
-                "name each PATH that is to become exactly what the run has left there. "
-                "If a directory is one result, such as an array, name it rather than its files"
+            raise UsageError(
+                f"{reason}{MISSING_PATH_PROBLEM}. The run has changed nothing that is not excluded"
             )
-        if problem:
-            arguments = [*paths, *suggest_paths(outside_paths)]
-            raise UsageError(f"{reason}{problem}. Run: {suggest(selector, paths=arguments, into=None)}")
         options = PublishOptions(
             provenance=create_provenance(directory),
             process_count=processes,

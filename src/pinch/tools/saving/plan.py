@@ -98,6 +98,6 @@ def _describe_conflicts(paths: list[bytes], origin: VersionTree | None, latest: 
     else:
         problem = f"{latest.version.label} has other content there"
     return (
-        f"conflict at {os.fsdecode(paths[0])!r}{rest}: {problem}. Pass --replace to discard that. "
-        "If it is another task's result, give each task paths of its own"
+        f"conflict at {os.fsdecode(paths[0])!r}{rest}: {problem}. If that is another task's result, "
+        "name only paths that this run owns. Otherwise pass --replace, which discards it"
     )

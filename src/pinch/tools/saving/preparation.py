@@ -25,14 +25,15 @@ from pinch.tools.saving.run_view import (
     list_roots,
 )
 from pinch.tools.saving.source import RecordedSource
-from pinch.tools.saving.stored_files import iterate_subtrees
+from pinch.tools.saving.stored_files import find_entries, iterate_subtrees
 
 
 class OutsideChangesError(UsageError):
-    def __init__(self, paths: list[bytes]) -> None:
+    def __init__(self, paths: list[bytes], file_paths: list[bytes]) -> None:
         rest = f" and {len(paths) - 1} more path(s)" * (len(paths) > 1)
         super().__init__(f"the run has also changed {os.fsdecode(paths[0])!r}{rest}, outside every PATH")
         self.paths = paths  # None is below another.
+        self.file_paths = file_paths  # The same changes, with each new directory's files instead of it.
 
 
 class _History(NamedTuple):
@@ -79,7 +80,10 @@ async def prepare_save(
                 raise create_missing_origin_error(directory.run)
             view = await compute_output_view(run_tree, directory.files, directory.state.changes, selection)
             if paths := await list_outside_changes(view, run_tree, selection):
-                raise OutsideChangesError(list_roots({*paths, *(list_parents(paths) & view.replaced_roots)}))
+                parents = list_parents(paths)
+                roots = {*paths, *(parents & view.replaced_roots)}
+                new_parents = parents - (await find_entries(run_tree, parents)).keys()
+                raise OutsideChangesError(list_roots(roots), list_roots(roots - new_parents))
             if origin is None:
                 await _refuse_inherited_paths(source, view, run_tree, name)
         plan = SavePlan(source, view, origin is not None, replaces)
