@@ -28,7 +28,8 @@ So the run must fail. The *sentinel* is a symlink to itself with an mtime in the
 - **A sentinel in a container image was blind**, although the self-test passed: overlayfs updates no atime in a lower layer. Each run copies it up with `lchown`.
 - **Two first runs race.** One removed the directories of a run without a namespace through the symlink that the other had just created. Setup takes a lock, and only
   when the sentinel is absent.
-- **`os.walk` stats every symlink**, so the parent has mode 0300. So has the parent of the former paths, whose symlinks lead through the sentinel.
+- **`os.walk` stats every symlink**, so the parent has mode 0311. So has the parent of the former paths, whose symlinks lead through the sentinel.
+  With 0300, a worker under another account got EACCES before the sentinel, and the run exited with 0. The price is that a user who knows the path can fail the run.
 - **Pinch was an outsider itself.** The launcher read the script, and the agent compared files with an identical run's. A test of the path's text missed symlinks to it, so
   `resolve_path` follows links up to the parent and no further. One lookup remained, which `strace` found: `glob.escape` turns `[` into a pattern, so `glob` listed the
   working directory and called `stat` on each symlink. `root_dir=` avoids that.

@@ -48,6 +48,7 @@ def run_outside(command, path):
         "find PATH",
         "realpath -e PATH/value",
         "unshare -Urm cat PATH/value",
+        "setpriv --reuid=65534 --regid=65534 --clear-groups cat PATH/value",
     ],
 )
 def test_outside_use_fails_and_fails_the_active_runs(start_run, command):
@@ -159,8 +160,8 @@ def test_outside_process_cannot_unmount_the_path(start_run):
 @pytest.mark.parametrize("options", ["relatime", "noatime", "strictatime"])
 def test_outside_use_is_detected_with_any_mount_option(cluster, version, on_node, job_directory, options):
     script = f"""mount -t tmpfs -o {options} none $PINCH_MOUNT_ROOT; mount -t tmpfs none /dev/shm
-        hold_run first {version.label}; hold_run second {version.label}; end_run first
-        test ! -e $(cat second.path); end_run second
+        umask 077; hold_run first {version.label}; hold_run second {version.label}; end_run first
+        setpriv --reuid=65534 test ! -e $(cat second.path); end_run second
         pinch run {version.label} -- cat {{data}}/value; echo; pinch doctor | grep -c /dev/shm || true"""
     expected = ["first:0", "second:69", "one", "1" if options == "noatime" else "0"]
     assert run_job(cluster, on_node, job_directory, "root", script).stdout.split() == expected

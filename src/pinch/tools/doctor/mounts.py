@@ -3,6 +3,7 @@
 import contextlib
 import os
 import sys
+import tempfile
 
 from pinch.common.errors import AdmissionError
 from pinch.tools.doctor.finding import Finding
@@ -38,15 +39,17 @@ def check_mounts() -> list[Finding]:
 
 def check_visible_mount(obstacle: str) -> list[Finding]:
     """Raises AdmissionError."""
-    point, descriptor = create_mount(f"{get_parent_directory()}/doctor-{os.urandom(4).hex()}")
+    with tempfile.TemporaryDirectory(dir=get_parent_directory()) as directory:
+        point, descriptor = create_mount(f"{directory}/data")
+        admits_other_ids = allows_other_ids(point.directory)
+        os.close(descriptor)
+        point.remove()
     detail = f"mounted and unmounted in {get_parent_directory()}"
-    if not allows_other_ids(point.directory):
+    if not admits_other_ids:
         detail += (
             f". Without `user_allow_other` in {FUSE_CONFIG_PATH}, sudo and sg could not read the mount, "
             "so they fail in a run unless it has --allow-setuid"
         )
-    os.close(descriptor)
-    point.remove()
     consequence = f"unavailable ({obstacle}), so a second concurrent run of one version is refused with 75"
     remedy = f"Give each such run its own --mount-path, or {describe_namespace_remedy(obstacle)}"
     return [Finding("FUSE", "ok", detail), Finding("Mount namespaces", "warning", consequence, remedy)]

@@ -17,17 +17,18 @@ from pinch.worker.ipc.mount_root import MOUNT_ROOT_VARIABLE
 FALLBACK_ROOT = "/dev/shm"
 FUTURE_MTIME_SECONDS = 1 << 33  # A file system with a smaller range uses its maximum.
 CLOCK_TICK_SECONDS = 0.02  # An upper bound on the resolution of file times.
-UNLISTABLE_MODE = 0o300  # A recursive walk cannot find the entries, whose lookup would fail runs.
+# A recursive walk cannot find the entries, whose lookup would fail runs. Any user can reach a sentinel.
+UNLISTABLE_MODE = 0o311
 
 
-def create_unlistable_directory(path: str) -> None:
+def create_own_directory(path: str, mode: int = UNLISTABLE_MODE) -> None:
     """Raises OSError if another user owns it or can write to it."""
-    os.makedirs(path, UNLISTABLE_MODE, exist_ok=True)
+    os.makedirs(path, mode, exist_ok=True)
     status = os.lstat(path)
     if not stat.S_ISDIR(status.st_mode) or status.st_uid != os.geteuid() or status.st_mode & 0o022:
         raise PermissionError(f"{path} is not a directory that only user {os.geteuid()} can change")
-    if stat.S_IMODE(status.st_mode) != UNLISTABLE_MODE:
-        os.chmod(path, UNLISTABLE_MODE)
+    if stat.S_IMODE(status.st_mode) != mode:
+        os.chmod(path, mode)
 
 
 def records_lookups(directory: str) -> bool:
@@ -50,7 +51,7 @@ def plan_links(path: str) -> dict[str, str]:
     directory, name = os.path.split(path)
     if records_lookups(directory):
         return {path: name}
-    create_unlistable_directory(fallback_directory := f"{FALLBACK_ROOT}/pinch-{os.geteuid()}")
+    create_own_directory(fallback_directory := f"{FALLBACK_ROOT}/pinch-{os.geteuid()}")
     if not records_lookups(fallback_directory):
         raise AdmissionError(
             f"neither {directory} nor {FALLBACK_ROOT} records access times, so a run cannot detect an "

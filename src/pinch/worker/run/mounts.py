@@ -29,6 +29,7 @@ class RunMounts(contextlib.ExitStack):
         self._plans = plans
         self._mounts: list[Mount] = []
         self._paths: VersionPaths | None = None
+        self._has_user_namespace = False
 
     def start_servers(self, agent_address: str, settings: AgentSettings, run_id: str) -> None:
         if self._plans and self._plans[0].mount_path is None:
@@ -38,6 +39,7 @@ class RunMounts(contextlib.ExitStack):
                 "no process outside the enclosing run could see this run's --mount-path: "
                 f"remove it, or {NESTING_REMEDY} too"
             )
+        self._has_user_namespace = has_single_user_namespace()
         for plan in self._plans:
             mount = Mount(agent_address, settings, plan.mount_path, plan.output_directory, run_id=run_id)
             self._mounts.append(mount)
@@ -84,12 +86,13 @@ class RunMounts(contextlib.ExitStack):
 
     def prepare_process(self, allows_setuid: bool) -> None:
         """Call this in the analysis's process, before its exec. It may wait for a server."""
-        if has_single_user_namespace():  # No change of ID is possible there.
+        is_private = self._paths and self._paths.is_private  # Root's private mounts admit every ID.
+        if self._has_user_namespace:  # No change of ID is possible there.
             # Until its first stat, a mount's root belongs to user 0. If that is unmapped, writes get EACCES.
             for directory in self.directories[:1]:
                 with contextlib.suppress(OSError):
                     os.stat(directory)
-        elif not (allows_setuid or all(map(allows_other_ids, self.directories))):
+        elif not (allows_setuid or is_private or all(map(allows_other_ids, self.directories))):
             forbid_id_changes()  # With another ID, a process would find the files absent.
 
     def get_changed_directory(self) -> str | None:
