@@ -60,4 +60,13 @@ A process outside the run that already has another ID still gets EACCES, as from
 
 ## Cost
 
-COSTS
+`pinch run study date`, alternately, 40 times each, on loopback, with compiled bytecode and a load average of about 45 on 32 virtual CPUs. The new side includes other changes
+to the agent and the mount server. Medians and ranges:
+
+| | 9fa215b | With private mounts |
+| --- | --- | --- |
+| Until the command starts, ms | 239 (164 to 353) | 240 (176 to 310) |
+| Until the exit, ms | 273 (191 to 400) | 268 (201 to 374) |
+| Proportional memory of Pinch's processes, MiB | 37.5 | 38.0 |
+
+The trial of a namespace in a fork takes 7 to 9 ms, while the launcher would wait for the agent anyway. The supervisor's fork is on the critical path.

@@ -12,7 +12,7 @@ output directory that the next run might be using. Writes were lost (F55, F279, 
 | A cgroup | An ordinary user under Slurm cannot create one |
 | A PID namespace | It changes process IDs, and needs a user namespace |
 | The launcher as the only subreaper | Its SIGKILL leaves the processes running |
-| **A forked supervisor outside the job's process group, with the launcher as a second subreaper** | Chosen. Either ends the run when the other dies. It has 2.1 MiB of private memory |
+| **A forked supervisor outside the job's process group, with the launcher as a second subreaper** | Chosen. Either ends the run when the other dies. It has 2 MiB of private memory |
 
 The launcher has three parts. `plan.py` turns options into mounts, a command and an environment. `supervisor.py` owns the processes. `exit_status.py` turns facts into a
 status, and its test covers every combination of them.

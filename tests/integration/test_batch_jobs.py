@@ -18,6 +18,8 @@ from tests.support.trees import create_random_bytes
 from tests.support.users import AS_NOBODY
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.low_load
+
 MIB = 1 << 20
 CONTENT = create_random_bytes(MIB, 1)
 

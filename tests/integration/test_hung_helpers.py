@@ -9,6 +9,8 @@ import pytest
 from tests.support.runs import Analysis
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.low_load
+
 SHORT_TIMEOUTS = """
     import os, threading, time
     from pinch.worker.agent.reads import ReadTracker

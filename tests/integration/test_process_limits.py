@@ -19,6 +19,8 @@ from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.low_load
+
 MIB = 1 << 20
 CONTENT_BYTES = 64 * MIB
 PARALLEL_READS = f"""

@@ -15,6 +15,8 @@ from pinch.worker.mount.processes import read_start_time
 from tests.support.slurm import Slurm
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.low_load
+
 ROOT = Path(__file__).parents[2]
 BATCH_SCRIPT = re.search(
     r"^#!/bin/bash\n#SBATCH.*?(?=^```)", (ROOT / "docs/workers.md").read_text(), re.M | re.S

@@ -68,8 +68,6 @@ class Launcher:
         self._plan, self._settings, self._address = plan, settings, address
         check_procfs()
         check_directories(plan)
-        self._results = ResultsDirectory(plan.options.results_directory, run_id, plan.options.command)
-        stack.callback(self._results.close)
         self._mounts = stack.enter_context(RunMounts(plan.mounts))
         self._mounts.start_servers(address, settings, run_id)
         probe, self._channel = AgentProbe(address), Channel(address)
@@ -79,6 +77,8 @@ class Launcher:
             self._channel.call(OpenVersion(reference), OpenedVersion).version for reference in plan.references
         ]
         self._inputs = self._collect_inputs()
+        self._results = ResultsDirectory(plan.options.results_directory, run_id, plan.options.command)
+        stack.callback(self._results.close)
         self._mounts.serve_versions(self._versions, self._inputs)
         self._listener = StatusListener(address)
         self._detector = HangDetector(agent_pid, list(self._mounts.get_connections()), settings.stall_timeout)
