@@ -1,0 +1,113 @@
+# The account of added time
+
+## The problem
+
+Three fixes doubled the time of unseen analyses, and the day's mix showed less than half of that. The report had one stall figure, so
+finding the cause took a patched build, an event log and a script of its own. No benchmark had a worker whose cores were all busy.
+
+## First figures
+
+Measured over emulated links (`wan`, 8 storage nodes) on a busy 32-vCPU machine, at a load of 17 to 69. The worker had 6 cores, or 4 in `real` to itself.
+The cluster and the link shared theirs with other work. One pass each, from an empty cache and with no traces. No run failed.
+The build is 9fa215b with 57d46bc's account and the launcher's two timestamps.
+
+    python -m benchmarks.main_job --suites day --scale 0.25 --storage-nodes 8 --worker-cpus 26-31 --pinch BUILD
+    python -m benchmarks.main_job --suites real --scale 0.125 ...
+    python -m benchmarks.main_job --suites idioms ...
+
+| | Day's mix | Idioms | Real worker |
+| --- | --- | --- | --- |
+| Runs; scale | 24; 0.25 | 31 | 13; 0.125 |
+| **Slowdown: total**; median; worst | **1.99**; 1.70; 8.2 | **3.56**; 2.39; 11.6 | **2.94**; 2.25; 8.9 |
+| Floor | 1.00 | 1.00 | 1.00 |
+| Local s | 61.3 | 95.3 | 70.7 |
+| Added s | 60.9 | 244.0 | 136.9 |
+| Launch; exit | 6.3; 1.5 | 7.8; 2.0 | 3.3; 0.9 |
+| Stall: unpredicted | 10.1 | 131.7 | 19.4 |
+| Stall: predicted, but not requested | 18.8 | 49.8 | 49.4 |
+| Stall: requested, but late | 4.9 | 16.7 | 28.3 |
+| Stall: disk tier | 7.6 | 9.4 | 45.8 |
+| Stall: manifest pages | 0.4 | 0.1 | 0.1 |
+| Residual | 11.2 | 26.5 | -10.1 |
+| Waits: count; median ms; p99 ms | 2,570; 20; 55 | 12,100; 23; 39 | 7,846; 39; 156 |
+| GB read; fetched | 4.9; 3.8 | 5.4; 8.1 | 14.2; 14.1 |
+| Added CPU s; median s/GB | 85; 26 | 266; 67 | 308; 12 |
+| Of it: agent; prediction; mount; launcher | 45; 12; 19; 5 | 120; 62; 66; 6 | 171; 77; 39; 3 |
+
+Unchanged 9fa215b, timed just before, took 1.94 on the day's mix, 3.00 on `real` and 2.77 on every second idiom, where this build took 3.08.
+`thread_pool_images` makes that difference: it stalled 2.7 s in one pass and 11.6 s in the other. The 9 first runs of `real` took 3.08 and 3.12.
+One pass cannot resolve the account's own cost. By itself it takes 4.4 µs for each wait, without plans to search, and nothing for a hit.
+
+**The limit** is the floor: the larger of the local time and the link's time for the bytes that must be fetched. It is the local time in every run.
+Each run has one worker, so the tail is that of the runs. These are the six worst of `day` and of `idioms`, and then all of `real`:
+
+| Run | Local s | Slowdown | Unpredicted s | Unrequested s | Late s | Disk s | Residual s | CPU s/GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `spike_waveforms.first` | 1.3 | 8.24 | 0.7 | 5.7 | 0.6 | 0.9 | 0.9 | 215 |
+| `spike_waveforms.parameter` | 1.1 | 7.56 | 1.2 | 4.1 | 0.4 | 0.5 | 0.6 | 186 |
+| `motion_correction.first` | 1.6 | 3.20 | 0.1 | 0.0 | 0.9 | 1.2 | 0.9 | 16 |
+| `cell_tuning.first` | 1.3 | 3.12 | 0.1 | 1.7 | 0.2 | 0.0 | 0.3 | 116 |
+| `spike_waveforms.version` | 1.3 | 3.00 | 1.1 | 0.4 | 0.1 | 0.0 | 0.6 | 79 |
+| `cell_tuning.subject` | 1.4 | 2.76 | 0.2 | 1.0 | 0.3 | 0.0 | 0.5 | 88 |
+| `shuffled_hdf5_groups.first` | 3.3 | 11.58 | 4.5 | 23.3 | 0.8 | 3.8 | 2.5 | 194 |
+| `thread_pool_images.first` | 1.3 | 10.65 | 1.7 | 5.6 | 4.3 | 0.0 | 0.3 | 171 |
+| `waveforms_per_unit.first` | 3.1 | 9.47 | 22.2 | 1.8 | 0.1 | 0.2 | 1.6 | 101 |
+| `file_frame_pairs.first` | 3.1 | 7.54 | 15.5 | 2.1 | 0.0 | 0.3 | 1.8 | 197 |
+| `objects_with_replacement.first` | 3.3 | 6.94 | 16.8 | 0.4 | 0.4 | 0.1 | 1.5 | 223 |
+| `session_onset_matrix.first` | 3.1 | 6.85 | 14.4 | 1.7 | 0.0 | 0.2 | 1.7 | 118 |
+| `detect_spikes.first` | 6.1 | 1.35 | 0.1 | 0.2 | 0.8 | 0.0 | 0.8 | 6 |
+| `train_decoder.first` | 7.4 | 4.15 | 7.9 | 14.0 | 0.1 | 6.3 | -5.3 | 40 |
+| `count_nuclei.first` | 6.1 | 1.19 | 0.1 | 0.3 | 0.6 | 0.0 | -0.1 | 6 |
+| `unit_waveforms.first` | 5.9 | 8.93 | 8.1 | 17.5 | 6.7 | 18.5 | -4.5 | 71 |
+| `population_svd.first` | 5.0 | 3.24 | 0.2 | 5.3 | 3.5 | 3.3 | -1.3 | 14 |
+| `register_movies.first` | 4.2 | 1.67 | 0.5 | 0.1 | 1.0 | 0.0 | 0.9 | 9 |
+| `train_decoder.rerun` | 6.6 | 1.41 | 0.1 | 0.1 | 0.0 | 0.1 | 2.1 | 8 |
+| `whiten_probe.first` | 4.1 | 2.54 | 0.2 | 2.4 | 4.1 | 1.0 | -1.7 | 19 |
+| `evoked_spectra.first` | 4.5 | 1.76 | 0.1 | 0.4 | 0.7 | 1.3 | 0.7 | 11 |
+| `count_nuclei.rerun` | 4.7 | 1.25 | 0.0 | 0.0 | 0.0 | 0.0 | 0.9 | 6 |
+| `pair_correlations.first` | 5.6 | 2.25 | 1.7 | 0.9 | 0.3 | 5.7 | -1.9 | 19 |
+| `unit_waveforms.rerun` | 5.5 | 4.64 | 0.4 | 4.9 | 7.3 | 7.8 | -0.7 | 32 |
+| `population_svd.rerun` | 4.9 | 2.81 | 0.0 | 3.3 | 3.2 | 1.8 | 0.3 | 12 |
+
+- **The small worker waits for round trips.** Its median wait is one. Unpredicted reads are 63% of the idioms' stall.
+- **The real worker's stall is not mainly a lack of predictions.** Only 14% of it is unpredicted. A third is predicted and not requested, and a
+  third waits for the disk tier. Even the exact rerun of `unit_waveforms` takes 4.6 times the local time.
+- **Pinch uses as much CPU time as the analyses of `real`.** It adds 308 s to runs that have 283 core-seconds at local speed. The agent is busy for 82% of the
+  wall time, and no fetch process used measurable time. A total of 1.25 leaves about 5 s/GB, even without any stall.
+- **Without any stall, the day's mix would take 1.31 and the idioms 1.38.** Launch and exit are 0.32 s a run.
+
+## Decisions
+
+**The product keeps the account.** An event log gave the earlier study nine classes of stall, but it needs a switch, a parser and guesses from file names,
+and users never see it. The agent now classifies each wait by the state of its blocks. Concurrent waits share the elapsed time through one running
+integral, so the causes sum to the stall time without a list of events. Histograms with four buckets for each doubling give quantiles that can be merged over runs.
+The cost: *header*, *continuation* and *no prediction process* are no longer classes, and the residual is not split into user, system and run-queue time.
+
+**`unrequested` is its own cause.** Merged with `late`, it would hide the largest class of two suites. It means only that some plan names the block, and that plan can be a
+weak guess. That probably explains the 23 s of `shuffled_hdf5_groups`, whose order no predictor finds.
+
+**CPU time comes from a cgroup.** The launcher's resource usage omits processes that it does not wait for, and sampling misses short ones. The report's
+figures by process cover 94 to 96% of the cgroup's added time.
+
+**The real worker's mix was written first,** before its author had read the worker or the research notes. Two analyses were then adjusted on
+local time only: `population_svd` computed too little, and `pair_correlations` too long.
+At full size (23.4 GB), the nine local runs take 25 to 46 s on the same busy machine, in at most 353 MiB.
+
+**Each suite gets a new cluster,** since builds of different protocols must be compared. Publishing takes 6 to 13 s. The generated data is reused.
+
+**Idioms are kept apart by their scripts' names,** which are the key of traces. That needs no edit of the cluster's configuration. A later mechanism that shares
+knowledge between programs would see the earlier idioms' reads.
+
+**The short form** has every second idiom and the first runs of `real`. With the reruns, `real` took 5 minutes here, and all idioms take 8. Running the local
+copy at the same time on other cores would save an estimated quarter, but the two would compete for memory bandwidth.
+
+**Suites that were removed:** the second mix, the independent suite and the computed orders, whose last commit is 9fa215b. The first two no longer showed
+generalization, since the predictors were tuned on them. The idioms, `real` and the library suite have the same kinds of access as all three.
+The library suite's own runner is gone too: each workload is now a mix, with a 4 GiB limit and one BLAS thread.
+
+## Limits of the account
+
+- While one reader waits, others compute, so stall can exceed the added time. `real`'s residual is negative for that reason, and hides its cost of hits.
+- Outside `day`, the floor uses the distinct bytes, not Belady's. On `wan`, `real` would have a floor of 1 even if it fetched every byte that it reads.
+- At scale 0.125 the worker has 648 MiB for passes of 360 to 850 MB, so the page cache can serve more than at full size. The disk tier's share may differ there too.
+- `real` through Pinch at full size, cgroup v2 and a quiet machine were not measured.
