@@ -25,6 +25,10 @@ so that set had no end.
 - **A bare name in `resolve` means the version that the script has opened.** A spawned worker executes the script's top level again. After a
   publish it would resolve the next version, the shared agent would refuse that, and `multiprocessing.Pool` would restart the worker forever.
   `@latest` and tags always ask the cluster.
+- **A tester broke the first `resolve` four ways.** It raised a catchable error in an outage, so a loop skipped a dataset with status 0. It missed
+  a version that only a worker had opened. Its thread pool failed in a thread that outlived the main one, so it now runs in a subprocess. And if the
+  agent was killed between two pools, the second pool started another and read a later version. An agent now keeps an empty file in `$TMPDIR`
+  until its script ends, and no second agent starts while that exists. 9fa215b kept that fact in `RLIMIT_LOCKS` of the main process.
 - **Commands ignore a script's agent.** They used it if the environment happened to name it, which depended on which process had opened the
   dataset first (F456, F469). It also refused `pinch run study@2` in a notebook that had read `study@1`.
 - **A submitted job** gets the names that its launcher resolved, in `PINCH_PINS`. A name that only the agent resolved is refused there (F72).

@@ -4,7 +4,8 @@ import random
 
 import pytest
 
-from tests.support.runs import Analysis
+from pinch.model.access import MAX_OPEN_VERSION_COUNT
+from tests.support.runs import Analysis, run_script
 
 pytestmark = pytest.mark.low_load
 
@@ -61,3 +62,16 @@ def test_finished_datasets_do_not_evict_a_working_set(cluster, tmp_path, job_mem
     variables = {"SLURM_MEM_PER_NODE": str(job_memory_mib)}
     outcome = Analysis(cluster, label, code, tmp_path, options, labels, variables=variables).finish()
     assert outcome.report["bytes_fetched"] < 6 * 24 * MIB
+
+
+def test_dataset_beyond_the_limit_fails_the_run(cluster, tmp_path):
+    labels = [cluster.publish_files({"value": b"1"}).label for _ in range(MAX_OPEN_VERSION_COUNT + 1)]
+    code = """
+        import contextlib, sys, pinch
+        for label in sys.argv[1:]:
+            with contextlib.suppress(Exception):
+                print(pinch.open(label).version)
+    """
+    result = run_script(cluster, code, tmp_path, *labels)
+    assert (result.returncode, result.stdout.split()) == (75, labels[:-1]) and "at most" in result.stderr
+    Analysis(cluster, labels[0], code, tmp_path, ["--no-mount"], labels).finish(69)

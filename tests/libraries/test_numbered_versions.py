@@ -232,8 +232,9 @@ def test_submitted_job_reads_the_versions_that_its_launcher_has_resolved(cluster
     assert result.stdout.split() == [*"11111", "refused"], result.stderr
     results = [run_pinch("cat", f"{item}/value", environment=environment, check=False) for item in names]
     assert [(result.returncode, result.stdout) for result in results] == [(0, "1"), (0, "1"), (2, "")]
-    code = f"import pinch; pinch.resolve('{names[0]}@2')"
-    assert "has pinned" in run_job(environment, code, tmp_path).stderr
+    for function_name in ("open", "resolve"):
+        code = f"import pinch; pinch.{function_name}('{names[0]}@2')"
+        assert "has pinned" in run_job(environment, code, tmp_path).stderr
     code = """
         import contextlib, pinch
         with contextlib.suppress(BaseException):

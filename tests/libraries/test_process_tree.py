@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.libraries.launching import REPOSITORY_DIRECTORY
 from tests.support.runs import run_script, write_script
 from tests.support.waiting import wait_until
 
@@ -69,6 +70,51 @@ def test_workers_that_open_on_import_keep_the_resolved_version(cluster, label, t
     result = run_script(cluster, code, tmp_path, name, method)
     assert (result.returncode, result.stdout.split()) == (0, [f"{name}@2", label, label]), result.stderr
     assert result.stderr.count("fetched") == 1
+
+
+@pytest.mark.parametrize("kills_agent", [False, True])
+def test_pools_resolve_one_version_although_the_main_process_opens_none(
+    cluster, label, tmp_path, monkeypatch, kills_agent
+):
+    code = """
+        import multiprocessing, os, subprocess, sys, pinch
+        from checker.allocation import find_script_agent
+
+        def open_version():
+            return pinch.open(pinch.resolve(sys.argv[1])).version
+
+        def run_pool():
+            with multiprocessing.get_context("fork").Pool(1) as pool:
+                print(pool.apply(open_version), flush=True)
+
+        run_pool()
+        if sys.argv[2] == "True":
+            find_script_agent(os.getpid()).kill()
+        command = [sys.executable, "-m", "pinch", "publish", "--allow-removal", "--processes=1"]
+        subprocess.run([*command, os.path.dirname(__file__), sys.argv[1]], stdout=sys.stderr, check=True)
+        run_pool()
+        print(pinch.resolve(sys.argv[1]))
+    """
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY_DIRECTORY))
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    result = run_script(cluster, code, tmp_path, label.partition("@")[0], kills_agent)
+    expected_outcome = (-signal.SIGKILL, [label]) if kills_agent else (0, [label] * 3)
+    assert (result.returncode, result.stdout.split()) == expected_outcome, result.stderr
+    assert len(list(tmp_path.glob("pinch-script-*"))) == kills_agent
+
+
+def test_thread_resolves_a_name_after_the_main_thread_has_returned(cluster, label, tmp_path):
+    code = """
+        import sys, threading, pinch
+
+        def print_version():
+            threading.main_thread().join()
+            print(pinch.open(pinch.resolve(sys.argv[1])).version)
+
+        threading.Thread(target=print_version).start()
+    """
+    result = run_script(cluster, code, tmp_path, label.partition("@")[0])
+    assert result.stdout == f"{label}\n", result.stderr
 
 
 def test_run_lasts_until_unjoined_workers_have_exited(cluster, label, tmp_path):

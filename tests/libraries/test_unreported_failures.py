@@ -225,11 +225,25 @@ def test_worker_of_an_unknown_task_system_returns_no_result(cluster, label, tmp_
     assert result.stdout == "''\n69\n" and "chunk 0 of data.bin" in result.stderr, result.stderr
 
 
-def test_unreachable_cluster_ends_the_script(create_cluster, tmp_path):
+@pytest.mark.parametrize("kind", ["main", "fork"])
+def test_script_under_ipython_is_no_console(cluster, label, tmp_path, kind):
+    script = write_script(tmp_path, create_script(f"print(call_in({kind!r}, read_file, LIMITED))"))
+    result = subprocess.run(
+        [sys.executable, "-m", "IPython", script, label],
+        env=cluster.environment | {"IPYTHONDIR": str(tmp_path)},
+        stdin=subprocess.DEVNULL,
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert result.returncode == (69 if kind == "main" else KILLED)
+
+
+@pytest.mark.parametrize("function_name", ["open", "resolve"])
+def test_unreachable_cluster_ends_the_script(create_cluster, tmp_path, function_name):
     cluster = create_cluster(2)
     label = cluster.publish_files({"data.bin": CONTENT}).label
     cluster.kill_nodes(*cluster.metadata_names)
-    result = run_script(cluster, create_script("print(read_file({}))"), tmp_path, label)
+    body = f"import pinch\nwith contextlib.suppress(BaseException): pinch.{function_name}(LABEL)"
+    result = run_script(cluster, create_script(body), tmp_path, label)
     assert (result.returncode, result.stdout) == (69, "") and "the run failed" in result.stderr, result.stderr
 
 

@@ -8,7 +8,7 @@ import time
 from collections.abc import Coroutine
 from typing import TYPE_CHECKING
 
-from pinch.common.errors import NotFoundError, PinchError, UsageError
+from pinch.common.errors import AdmissionError, NotFoundError, PinchError
 from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.digest import BLOCK_BYTES
@@ -353,7 +353,9 @@ class Agent:
         if pinned is not None and version.isdigit():
             raise create_version_error(pinned.version.label, f"{name}@{version}")
         if len(self._sessions) == MAX_OPEN_VERSION_COUNT:
-            raise UsageError(f"a run can open at most {MAX_OPEN_VERSION_COUNT} datasets")
+            raise AdmissionError(
+                f"a run can open at most {MAX_OPEN_VERSION_COUNT} datasets: split it into several"
+            )
         admission, run_id = await self._admissions.get_admission(name, version)
         end_run = functools.partial(
             services.metadata.end_run, admission.version.dataset_id, run_id, admission.capability

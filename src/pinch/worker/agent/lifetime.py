@@ -62,7 +62,11 @@ def run_agent(
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
     loop.set_default_executor(FallbackExecutor())
-    end = watch_owner(loop, owner, pidfds, lease)
+    marker_path = launch.script.marker_path if launch.script else None
+    if marker_path:
+        with contextlib.suppress(OSError):
+            os.close(os.open(marker_path, os.O_CREAT | os.O_EXCL, 0o600))
+    end = watch_owner(loop, owner, pidfds, lease, marker_path)
     loop.run_until_complete(
         serve(launch, socket.socket(fileno=listener_descriptor), end, lease, early_connection)
     )
@@ -77,9 +81,16 @@ def watch_owner(
     owner: socket.socket,
     pidfds: list[int],
     lease: "Lease | None",
+    marker_path: bytes | None,
 ) -> asyncio.Event:
     """Return an event that is set when the agent is to exit."""
     end = asyncio.Event()
+
+    def handle_owner_exit() -> None:
+        if marker_path:
+            with contextlib.suppress(OSError):
+                os.remove(marker_path)
+        end.set()
 
     def handle_event(descriptor: int) -> None:
         loop.remove_reader(descriptor)
@@ -87,15 +98,15 @@ def watch_owner(
             packet = b""
             with contextlib.suppress(ConnectionError):
                 packet = owner.recv(MAX_MESSAGE_BYTES)
-            if not packet and pidfds:
-                return
+            if packet or not pidfds:
+                handle_owner_exit()
         else:
             print_notice("the shared agent has exited, so this run can read no more data")
-        end.set()
+            end.set()
 
     def watch_process(descriptor: int) -> None:
         wait_for_exit(descriptor)
-        loop.call_soon_threadsafe(end.set)
+        loop.call_soon_threadsafe(handle_owner_exit)
 
     for descriptor in pidfds:
         threading.Thread(target=watch_process, args=[descriptor], daemon=True).start()

@@ -22,9 +22,16 @@ ON_FAILURE_VARIABLE = "PINCH_ON_FAILURE"
 MAIN_PID_VARIABLE = "PINCH_MAIN_PID"  # The main process of the script whose agent $PINCH_AGENT names.
 SERVICE_SUFFIX = ":service"  # Of that variable's value.
 SERVICE_MODULES = {"ipykernel.kernelapp", "distributed.cli.dask_worker", "distributed.cli.dask_spec"}
-SERVICE_PROGRAMS = {*SERVICE_MODULES, "ipykernel", "ipykernel_launcher", "ipython", "dask", "dask-worker"}
+SERVICE_PROGRAMS = {*SERVICE_MODULES, "ipykernel", "ipykernel_launcher", "dask", "dask-worker"}
+IPYTHON_PROGRAMS = {"ipython", "ipython3", "IPython"}
 
 _exiting_threads: dict[int, int] = {}  # By process ID, since a fork copies it.
+
+
+def is_console() -> bool:
+    """IPython sets `sys.ps1` for a script too."""
+    shell = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
+    return getattr(sys, "ps1", None) is not None and getattr(getattr(shell, "parent", None), "interact", True)
 
 
 def is_service(main_pid: int | None = None) -> bool:
@@ -35,10 +42,12 @@ def is_service(main_pid: int | None = None) -> bool:
         return choice == "wait"
     main_pid = main_pid or find_main_pid()
     if main_pid == os.getpid():
-        return getattr(sys, "ps1", None) is not None or not SERVICE_MODULES.isdisjoint(sys.modules)
+        return is_console() or not SERVICE_MODULES.isdisjoint(sys.modules)
     if main_pid == find_agent_owner_pid() and os.environ[MAIN_PID_VARIABLE].endswith(SERVICE_SUFFIX):
         return True
-    arguments = read_command(main_pid)[1:]
+    arguments = [
+        word for word in read_command(main_pid)[1:] if os.path.basename(word) not in IPYTHON_PROGRAMS
+    ]
     program = next((word for word in arguments if not word.startswith("-")), None)
     if program is None:
         return read_process_link(main_pid, "fd/0").startswith(("/dev/pts/", "/dev/tty"))

@@ -1,12 +1,18 @@
 """Finds the version number for a name or a tag, and refuses a URL without one."""
 
-import contextlib
 import os
+import sys
+
+import msgspec
 
 from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.model.names import parse_reference
-from pinch.worker.ipc.channel import Channel
-from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, ListVersions, VersionList
+from pinch.worker.client.process_tree import find_main_pid, get_marker_path, get_tree_address
+from pinch.worker.client.submitted_jobs import can_join_agent
+from pinch.worker.ipc.channel import AgentLostError, Channel
+from pinch.worker.ipc.enclosing_run import create_version_error
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Failure, ListVersions, VersionList
 from pinch.worker.ipc.pins import find_label, read_inherited_pins
 
 
@@ -29,32 +35,44 @@ def find_inherited_label(reference: str) -> str | None:
     return find_label(read_inherited_pins(), reference)
 
 
+def check_inherited_version(reference: str) -> None:
+    """A job that a run has submitted has another agent, but the same versions."""
+    name, version = parse_reference(reference)
+    if version.isdigit() and (label := find_inherited_label(name)) and label != f"{name}@{int(version)}":
+        raise create_version_error(label, reference)
+
+
 def find_opened_label(name: str) -> str | None:
-    """Return the version of the dataset `name` that a process with this one's agent has opened."""
-    if address := os.environ.get(AGENT_ADDRESS_VARIABLE):
-        with contextlib.suppress(UnavailableError):
-            channel = Channel(address)
-            channel.close_descriptors()
-            labels = channel.call(ListVersions(), VersionList).labels
-            return next((label for label in labels if parse_reference(label)[0] == name), None)
-    return None
+    """Return the version of the dataset `name` that a process of this script has opened."""
+    address = os.environ.get(AGENT_ADDRESS_VARIABLE, "")
+    if not (address and can_join_agent(address)):
+        address = get_tree_address(find_main_pid())
+    has_had_agent = os.path.exists(get_marker_path(address))
+    try:
+        channel = Channel(address)
+    except AgentLostError:
+        if has_had_agent:  # Its versions are lost.
+            raise
+        return None
+    channel.close_descriptors()
+    labels = channel.call(ListVersions(), VersionList).labels
+    return next((label for label in labels if parse_reference(label)[0] == name), None)
 
 
 def request_label(reference: str) -> str:
     """Ask the cluster. This starts no agent, so a later `pinch.open` still chooses the agent's options."""
-    import asyncio
-    from concurrent.futures import ThreadPoolExecutor
+    import subprocess
 
-    from pinch.common.config import load_client_config
-    from pinch.worker.agent.admission import AdmissionClient
-    from pinch.worker.ipc.settings import AgentSettings
-
-    async def request_admission() -> str:
-        client = AdmissionClient(AgentSettings(load_client_config(), None), None, None)
-        with contextlib.closing(client.metadata) as metadata:
-            admission, run_id = await client.get_admission(*parse_reference(reference))
-            await metadata.end_run(admission.version.dataset_id, run_id, admission.capability)
-        return admission.version.label
-
-    with ThreadPoolExecutor(1) as executor:  # A notebook's thread already runs an event loop.
-        return executor.submit(lambda: asyncio.run(request_admission())).result()
+    command = [sys.executable, "-P", "-m", "pinch.worker.agent.resolver", reference]
+    try:
+        result = subprocess.run(
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True
+        )
+        reply: str | Failure = msgspec.msgpack.decode(result.stdout, type=str | Failure)
+    except (OSError, msgspec.DecodeError) as error:
+        if isinstance(error, OSError) and is_from_signal_handler(error):
+            raise
+        raise UnavailableError(f"the process that resolves {reference} has failed: {error}") from error
+    if isinstance(reply, Failure):
+        raise reply.create_error()
+    return reply

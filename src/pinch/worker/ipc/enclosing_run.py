@@ -143,6 +143,7 @@ def pin_reference(reference: str, config: ClientConfig) -> str:
 def create_version_error(pinned_label: str, reference: str) -> UsageError:
     return UsageError(
         f"this run has pinned {pinned_label}, so it cannot open {reference}: a run opens one version of each "
-        "dataset. Restart a notebook's kernel or a standing worker, or start a separate run with "
+        "dataset. Restart a notebook's kernel or the command of a standing worker, such as `dask worker`, "
+        "or start a separate run with "
         f"`env -u {AGENT_ADDRESS_VARIABLE} -u {VERSION_VARIABLE} COMMAND`"
     )

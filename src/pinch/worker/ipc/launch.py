@@ -25,6 +25,7 @@ class Script(msgspec.Struct):
     command: bytes  # Its words, separated by NUL.
     started_at: float
     history_directory: bytes
+    marker_path: bytes  # An empty file, which says that the script has had an agent.
 
 
 class Launch(msgspec.Struct, tag=True):
