@@ -151,7 +151,7 @@ def measure_memory(source: str) -> dict[str, float]:
     with open(os.environ["PINCH_DATA"] + "/data.bin", "rb") as file:
         while file.read(MIB):
             pass
-    launcher = psutil.Process().parent()
+    launcher = psutil.Process().parent().parent()  # The supervisor is between them.
     kibibytes = {"Pss_Anon:": 0, "Pss_File:": 0}
     for process in {launcher, *launcher.children(recursive=True)} - {psutil.Process()}:
         with open(f"/proc/{process.pid}/smaps_rollup") as file:
