@@ -99,3 +99,16 @@ def test_publish_leaves_out_the_record(cluster, version, tmp_path):
     directory = run_successfully(cluster, version, tmp_path / "results", "put 1 a", True)
     cluster.run_pinch("publish", directory, name := create_dataset_name())
     assert cluster.read_files(name) == {"a": b"1\n"}
+
+
+@pytest.mark.parametrize("in_results", [False, True])
+def test_publish_refuses_a_failed_runs_files_until_they_are_adopted(cluster, version, tmp_path, in_results):
+    (parent := tmp_path / "tasks").mkdir()
+    name, directory = create_dataset_name(), parent / "sub-01"
+    run_shell(cluster, version, directory, "put partial d/a; exit 1", in_results)
+    for source in (parent, directory, directory / "d"):
+        result = cluster.run_pinch("publish", source, name, check=False)
+        assert result.returncode == 2 and "has failed with status 1" in result.stderr, result.stderr
+    cluster.run_pinch("output", "adopt", directory)
+    cluster.run_pinch("publish", directory, name)
+    assert cluster.read_files(name) == {"d/a": b"partial\n"}

@@ -8,8 +8,9 @@ from urllib.parse import unquote_to_bytes
 
 import msgspec
 
+from pinch.worker.outputs.record import OUTPUT_RECORD_NAME, RESULTS_RECORD_NAME, load_record
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
-from pinch.worker.outputs.state import State, load_state
+from pinch.worker.outputs.state import State, format_adopt_command, load_state
 
 EXPORT_MARKER_NAME = b".pinch-export.partial"  # In the destination of an export that has not finished.
 PARTIAL_NAME_PATTERN = re.compile(rb"\.pinch-([0-9a-f]{24}|export)\.partial\Z")
@@ -56,6 +57,19 @@ def find_cluster_problem(directory: bytes, name: bytes) -> str | None:
     return None
 
 
+def find_failed_run_problem(directory: bytes) -> str | None:
+    """Return why `directory` must not be published, if its record is that of a failed run."""
+    path = os.fsdecode(directory).rstrip("/")
+    for record_name in (RESULTS_RECORD_NAME, OUTPUT_RECORD_NAME):
+        record = load_record(path, record_name) if os.path.isfile(f"{path}/{record_name}") else None
+        if record and record.run.exit_status:
+            return (
+                f"run {record.run.run_id}, which wrote it, has failed with status {record.run.exit_status}: "
+                f"run it again, exclude it, or accept it with `{format_adopt_command(path)}`"
+            )
+    return None
+
+
 class OutputError(Exception):
     """Why the files of an output directory are not a run's result."""
 
@@ -66,9 +80,8 @@ def load_output_state(directory: bytes) -> State | None:
         return None
     if has_unfinished_writes(directory):
         raise OutputError(
-            "it is an output directory with the writes of a run that has failed or not ended: run it again. "
-            "If the run has succeeded and only its background process was killed, first move that process's "
-            "unfinished writes aside with `pinch run DATASET@VERSION --output-directory DIRECTORY true`"
+            "it is an output directory with the writes of a run that has failed or not ended: run it again, "
+            f"or accept them with `{format_adopt_command(os.fsdecode(directory))}`"
         )
     try:
         return load_state(os.fsdecode(directory))

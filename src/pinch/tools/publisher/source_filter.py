@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Collection, Iterator
 
-from pinch.model.symlinks import MAX_FOLLOWED_LINK_COUNT, is_target_contained
+from pinch.model.symlinks import MAX_FOLLOWED_LINK_COUNT
 from pinch.tools.publisher.bookkeeping import (
     CLUSTER_SIGNATURES,
     EXPORT_MARKER_NAME,
@@ -13,6 +13,7 @@ from pinch.tools.publisher.bookkeeping import (
     describe_partial_file,
     describe_partial_path,
     find_cluster_problem,
+    find_failed_run_problem,
     is_partial_file,
     list_partial_paths,
 )
@@ -27,21 +28,18 @@ from pinch.tools.publisher.source import (
     scan_tree,
 )
 from pinch.tools.publisher.symlinks import ExcludedTargetError, LinkClassifier
+from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 from pinch.worker.reports.history import get_history_directory
 
 ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
 
 
 class SourceFilter(PathFilter):
-    requires_own_targets = False  # Refuse a symlink that would be rewritten or followed.
-    inherits_targets = False  # Keep a dangling relative symlink, and add it to `dangling_links`.
-
     def __init__(
         self, root: bytes, patterns: Collection[str], includes_git: bool, prefix: bytes = b""
     ) -> None:
         super().__init__(Exclusions(patterns, root, follows_symlinks=True, prefix=prefix), includes_git)
         self.excluded_files = ExcludedFiles(root)
-        self.dangling_links: set[bytes] = set()
         self._root = root
         self._real_root = os.fsdecode(os.path.realpath(root))
         self._state_directories = {
@@ -61,20 +59,7 @@ class SourceFilter(PathFilter):
 
         def get_link_target(path: bytes) -> bytes | None:
             self._check_symlink(path)
-            try:
-                target = links.get_target(path)
-            except FileNotFoundError:
-                target = os.readlink(os.path.join(self._root, path))
-                if not (self.inherits_targets and is_target_contained(path, target)):
-                    raise
-                self.dangling_links.add(path)
-            if self.requires_own_targets and target != os.readlink(os.path.join(self._root, path)):
-                problem = (
-                    "it is a symlink that leaves the results, so its target in the run is unknown here: "
-                    "have the run copy the target, or exclude the symlink"
-                )
-                raise create_source_error(self._root, path, problem)
-            return target
+            return links.get_target(path)
 
         return scan_tree(self._root, self._is_excluded, get_link_target)
 
@@ -96,6 +81,8 @@ class SourceFilter(PathFilter):
             problem = find_cluster_problem(os.path.join(self._root, directory), name)
         elif name == OVERLAY_NAME:
             problem = self._find_output_problem(directory, is_matched)
+        elif name == os.fsencode(RESULTS_RECORD_NAME):
+            problem = find_failed_run_problem(os.path.join(self._root, directory))
         elif name.startswith(b".pinch-") and is_partial_file(name):
             problem = describe_partial_file(name)
         if problem:
@@ -122,7 +109,7 @@ class SourceFilter(PathFilter):
             if ancestor in self._checked_directories:
                 return
             self._checked_directories.add(ancestor)
-            directory, problem = os.fsencode(ancestor), None
+            problem = find_failed_run_problem(directory := os.fsencode(ancestor))
             try:
                 partial_paths = list_partial_paths(directory)
                 if ancestor != self._real_root:  # The scan checks the root's own.
@@ -151,7 +138,7 @@ class SourceFilter(PathFilter):
         for path in () if is_state_excluded else partial_paths:
             if not self.is_path_excluded(os.path.join(directory, path)):
                 return describe_partial_path(path)
-        return None
+        return find_failed_run_problem(os.path.join(self._root, directory))
 
     def is_path_excluded(self, path: bytes) -> bool:
         """Return whether --exclude matches `path` or a directory above it. They need not exist."""

@@ -89,7 +89,7 @@ def _load_directory(path: str, report: RecordedRun | None, accepts_unrecorded: b
     elif state is None:
         raise UsageError(
             f"cannot save {path}: no run has ended with it as its results directory or output directory. "
-            "`pinch publish` takes any directory"
+            "`pinch publish` needs no run"
         )
     elif state.records_results:
         raise UsageError(f"cannot save {path}: its last writer is `pinch mount` or a killed run. {adoption}")

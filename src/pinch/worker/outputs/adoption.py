@@ -36,7 +36,7 @@ def record_adoption(directory: str) -> None:
     else:
         raise UsageError(
             f"cannot adopt {directory}: no run has ended there, so its inputs are unknown. "
-            "`pinch publish` takes any directory"
+            "`pinch publish` needs no run"
         )
     try:
         write_record(directory, record_name, replace(run, exit_status=0))
