@@ -59,4 +59,12 @@ server answers the remaining descriptors in the background until the kernel ends
 
 A wrong guess: counting every WRITE's thread as a reader. The writeback of a mapping comes from whichever thread flushes it, and a mount with a live mapping then stayed. Those requests have `FUSE_WRITE_CACHE`, and do not count.
 
+## Holders of an earlier mount
+
+A standing dask worker kept a file open across two runs at one `--mount-path`. Its descriptor was dead in the second, whose sum was 0 with status 0.
+Serving it beyond the first run would let a server outlive its run, and give the second run the first one's version. So a visible mount records its mount ID,
+and the next one at that path is refused while a process holds that mount. The record is removed if the kernel ends the connection at the unmount, so most launches do not search `/proc`.
+
+## The last writeback
+
 The queue that held changes back during the last writeback is gone: any file that is open for writing then, other than the sender's, gives 74.

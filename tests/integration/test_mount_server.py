@@ -248,3 +248,39 @@ def test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server(cluster, 
     wait_until(lambda: read_start_time(server.pid) is None)
     analysis.finish(69, "\n")
     assert read_start_time(script.pid) is None
+
+
+@pytest.mark.parametrize("statement", ["file = open('data/first')", "os.chdir('data')", "os.listdir('data')"])
+@pytest.mark.parametrize("first_mount", ["run", "killed run", "mount"])
+def test_run_is_refused_while_a_worker_holds_an_earlier_mount_of_its_path(
+    cluster, version, tmp_path, statement, first_mount
+):
+    """The worker would use that file for the later run's tasks. After a listing it holds nothing."""
+    options, is_held = ["--mount-path", tmp_path / "data"], "listdir" not in statement
+    code = f"import os; input(); {statement}; print(flush=True); input()"
+    with subprocess.Popen([sys.executable, "-c", code], cwd=tmp_path, bufsize=0, **PIPES) as worker:
+
+        def run_statement():
+            worker.stdin.write(b"\n")
+            assert worker.stdout.readline()
+
+        if first_mount == "mount":
+            with start_mount(cluster, version, tmp_path) as mount:
+                run_statement()
+                server = get_helpers(mount)[1]
+                unmount_by_force(tmp_path / "data")
+                assert mount.wait(TIMEOUT_SECONDS) == 0
+        else:
+            analysis, _ = start_shell(cluster, version.label, tmp_path, "echo; read line", options)
+            run_statement()
+            server = analysis.get_children()[1]
+            if first_mount == "killed run":
+                analysis.process.kill()
+            analysis.process.communicate("\n", timeout=TIMEOUT_SECONDS)
+        wait_until(lambda: read_start_time(server.pid) is None)
+        result = cluster.run_pinch("run", version.label, *options, "cat", "{data}/first", check=False)
+        assert (result.returncode, result.stdout) == ((2, "") if is_held else (0, "1")), result.stderr
+        assert (f"would read that instead: {worker.pid} (" in result.stderr) == is_held
+        cluster.run_pinch("run", version.label, "--mount-path", tmp_path / "other", "true")
+        worker.communicate(b"\n", timeout=TIMEOUT_SECONDS)
+    assert cluster.run_pinch("run", version.label, *options, "cat", "{data}/first").stdout == "1"
