@@ -166,6 +166,15 @@ def test_times_and_modes_continue_in_the_next_run(run_shell):
     assert "new/deep 775" in expected and run_shell(listing).stdout == expected
 
 
+def test_read_only_file_keeps_its_mode_in_later_runs(run_shell):
+    run_shell("echo one > result; chmod 444 result")
+    assert (
+        run_shell("stat -c %a result; chmod u+w result; echo two >> result; chmod 440 result").stdout
+        == "444\n"
+    )
+    assert run_shell("stat -c %a result; cat result").stdout == "440\none\ntwo\n"
+
+
 def test_time_of_a_directory_alone_is_kept(run_shell):
     run_shell("touch -d @1000 sessions")
     assert run_shell("stat -c %Y sessions").stdout == "1000\n"

@@ -29,7 +29,7 @@ def sync_node(overlay: Overlay, node: Node) -> None:
 
 
 def sync_output(overlay: Overlay) -> None:
-    """Give the files and directories that this mount has changed their exact mtime, and sync them."""
+    """Give the files and directories that this mount has changed their exact attributes, and sync them."""
     from pinch.common.system.executor import FallbackExecutor
 
     def sync_nodes(nodes: list[Node]) -> None:
@@ -38,6 +38,8 @@ def sync_output(overlay: Overlay) -> None:
             if not node.source:
                 with contextlib.suppress(PermissionError):  # The directory has another owner.
                     os.utime(path, ns=(node.mtime_ns, node.mtime_ns))
+                    if stat.S_ISREG(node.mode) and not node.mode & stat.S_IWUSR:
+                        os.chmod(path, node.mode & 0o777 | stat.S_IRUSR)  # A later mount writes to a copy.
             sync_path(path)
 
     nodes = [
