@@ -125,16 +125,17 @@ def kill_run_after(cluster, label, output, script):
 @pytest.mark.parametrize("is_killed", [False, True], ids=["failed", "killed"])
 def test_adopted_directory_can_be_saved(cluster, tmp_path, output, is_killed):
     version = cluster.publish_files({"deleted": b"1", "kept": b"2"})
-    script = "echo new > new; rm deleted"
+    script, selector = "cd {data}; echo new > new; rm deleted", output
     if is_killed:
         kill_run_after(cluster, version.label, path := output, script)
     else:
-        command = ["--output-directory", output, "sh", "-c", f"cd {{data}}; {script}; exit 69"]
+        selector = tmp_path / "report.json"
+        command = ["--output-directory", output, "--report", selector, "sh", "-c", f"{script}; exit 69"]
         path = find_adopt_arguments(cluster.run_pinch("run", version.label, *command, check=False).stderr)[-1]
-    for directory in {output, path}:
+    for directory in {output, path, selector}:
         assert cluster.run_pinch("save", directory, version.dataset_name, ".", check=False).returncode
     cluster.run_pinch("output", "adopt", path)
-    label = cluster.run_pinch("save", output, version.dataset_name, ".").stdout.strip()
+    label = cluster.run_pinch("save", selector, version.dataset_name, ".").stdout.strip()
     assert cluster.read_files(label) == {"kept": b"2", "new": b"new\n"}
 
 

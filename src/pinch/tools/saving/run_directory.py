@@ -66,6 +66,11 @@ def _select_directory(report: RecordedRun, prefers_results: bool) -> str:
     path = next(map(decode_report_path, filter(None, paths)), None)
     if path and os.path.isdir(path):
         return path
+    if path and os.path.basename(state_directory := os.path.dirname(path)) == STATE_DIRECTORY_NAME:
+        with contextlib.suppress(OSError, msgspec.DecodeError):  # An adoption moves failed writes back.
+            state = load_state(origin := os.path.dirname(state_directory))
+            if state and state.writer_run_id == report.run_id:
+                return origin
     if report.exit_status:
         raise UsageError(f"cannot save run {report.run_id}: it has failed with status {report.exit_status}")
     if path:
