@@ -1,6 +1,7 @@
 """A run fails if a nested read lacks data because the token or the version is gone."""
 
 import shlex
+import signal
 import subprocess
 import sys
 
@@ -60,17 +61,22 @@ def test_probe_of_an_absent_or_forbidden_path_fails_no_run(cluster, tmp_path, mo
     assert outcome.stdout != "0\n"
 
 
-def test_script_that_catches_the_refusal_of_its_revoked_token_fails(cluster, tmp_path):
+@pytest.mark.parametrize("reader, expected_status", [("main", 69), ("worker", -signal.SIGKILL)])
+def test_script_that_catches_the_refusal_of_its_revoked_token_fails(
+    cluster, tmp_path, reader, expected_status
+):
     versions = [cluster.publish_files({"file": b"content"}) for _ in range(2)]
     user, config_file = create_dataset_name(), tmp_path / "user.toml"
     grant = [word for version in versions for word in ("--dataset", version.dataset_name)]
     cluster.run_pinch("token", "create", "--role", "read", *grant, "--user", user, "--output", config_file)
-    code = """
-        import contextlib, sys, pinch
-        print(pinch.open(sys.argv[1]).version, flush=True)
-        input()
-        with contextlib.suppress(Exception):
-            pinch.open(sys.argv[2])
+    code = f"""
+        import contextlib, multiprocessing, sys, pinch
+
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            print(pinch.open(sys.argv[1]).version, flush=True)
+            input()
+            with contextlib.suppress(Exception):
+                pinch.open(sys.argv[2]) if {reader == "main"} else pool.apply(pinch.open, [sys.argv[2]])
     """
     command = [sys.executable, write_script(tmp_path, code), *(version.label for version in versions)]
     environment = cluster.environment | {"PINCH_CONFIG": str(config_file)}
@@ -79,7 +85,7 @@ def test_script_that_catches_the_refusal_of_its_revoked_token_fails(cluster, tmp
         assert script.stdout.readline() == f"{versions[0].label}\n"
         cluster.run_pinch("token", "revoke", "--user", user)
         stderr = script.communicate("\n", timeout=TIMEOUT_SECONDS)[1]
-    assert script.returncode == 69 and "revoked" in stderr
+    assert script.returncode == expected_status and "revoked" in stderr
 
 
 def test_refusals_keep_their_type_between_processes():

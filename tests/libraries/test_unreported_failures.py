@@ -115,6 +115,12 @@ SERVICE_BODIES = {
 }
 
 
+@pytest.fixture(autouse=True)
+def isolate_temporary_files(mount_root, monkeypatch):
+    """A killed agent leaves a file. Below `tmp_path`, multiprocessing's socket paths would be too long."""
+    monkeypatch.setenv("TMPDIR", str(mount_root))
+
+
 @pytest.fixture(scope="module")
 def label(cluster):
     return cluster.publish_files({"data.bin": CONTENT}).label
@@ -170,7 +176,7 @@ def check_success(process, expected_output):
 @pytest.mark.parametrize(
     "kind", ["main", "thread", *WORKER_KINDS, pytest.param("joblib", marks=pytest.mark.pinned)]
 )
-def test_lost_chunk_ends_the_script_and_is_named(cluster, label, lost_chunk, tmp_path, kind):
+def test_lost_chunk_ends_the_script_and_is_named(cluster, label, lost_chunk, tmp_path, mount_root, kind):
     """`run_script` returns once no process has the script's pipes, so no worker is left."""
     code = create_script(f"print(call_in({kind!r}, read_file, dict(stall_timeout=float(sys.argv[2]))))")
     result = run_script(cluster, code, tmp_path, lost_chunk[0], 0.1)
@@ -180,6 +186,7 @@ def test_lost_chunk_ends_the_script_and_is_named(cluster, label, lost_chunk, tmp
     assert result.stderr.count("the run failed: chunk 0 of data.bin") == 1 and lost_chunk[1] in result.stderr
     control = run_script(cluster, code, tmp_path, label, TIMEOUT_SECONDS)
     assert (control.returncode, control.stdout.split()[0]) == (0, str(CHECKSUM)), control.stderr
+    assert not list(mount_root.glob("pinch-script-*"))
 
 
 @pytest.mark.parametrize("kind", ["main", "thread", "Pool"])
