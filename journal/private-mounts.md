@@ -39,7 +39,8 @@ So the run must fail. The *sentinel* is a symlink to itself with an mtime in the
 ## Nested runs
 
 An inner run of the same version would cover the outer copy and hide its writes, so it uses that copy. A file in the version's directory names the owner's agent, since
-the environment may be cleared. A `--mount-path` inside a private namespace is refused: an outsider would see an empty directory, and no sentinel can be put there.
+the environment may be cleared. The inner run's writes cannot be rejected alone, so its status 74 or 137 fails the owner: at first, that run saved a truncated file.
+A `--mount-path` inside a private namespace is refused: an outsider would see an empty directory, and no sentinel can be put there.
 
 A run that opens another run's visible mount fails (K6). The server finds the reader's run through its ancestors: a supervisor has a fixed name and a memfd that names the
 agent. The earlier search of `/proc/PID/environ` missed `env -i`, and could wait for a page fault on the same mount.

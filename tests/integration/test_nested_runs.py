@@ -90,6 +90,25 @@ def test_outside_use_fails_an_inner_run_that_has_lost_the_environment(cluster, l
     assert json.loads((tmp_path / "inner.json").read_text())["exit_status"] == 69
 
 
+@pytest.mark.parametrize(
+    "inner_script, inner_status, outer_status",
+    [
+        ("exec 3> {data}/rows; sleep infinity &", 74, 69),
+        ("touch {data}/rows; kill -KILL $$", 137, 69),
+        ("touch {data}/rows; exit 3", 3, 0),
+        ("sleep infinity &", 74, 0),
+    ],
+)
+def test_rejected_writes_to_the_enclosing_mount_fail_that_run(
+    cluster, label, tmp_path, inner_script, inner_status, outer_status
+):
+    (tmp_path / "inner.sh").write_text(inner_script.replace("{data}", "$PINCH_DATA"))
+    script = f"{PINCH} run {label} --background-timeout 0 -- sh {tmp_path}/inner.sh; echo $?"
+    analysis, line = start_shell(cluster, label, tmp_path, script, ["--output-directory", tmp_path / "outer"])
+    analysis.finish(outer_status)
+    assert int(line) == inner_status and (tmp_path / "outer/rows").exists() == (inner_status == 3)
+
+
 def test_inner_run_leaves_no_log_open_in_the_enclosing_mount(cluster, run_outer, job_directory):
     other = cluster.publish_files({"value": b"other\n"}).label
     assert "killed" not in run_outer("root", f"pinch run {other} true 2> $PINCH_DATA/log").stderr

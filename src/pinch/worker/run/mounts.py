@@ -12,8 +12,10 @@ from pinch.worker.ipc.enclosing_run import request_launcher_status
 from pinch.worker.ipc.messages import Report
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount.mountpoint import allows_other_ids
+from pinch.worker.mount.other_runs import fail_run
 from pinch.worker.mount.process import Mount
 from pinch.worker.mount.version_paths import VersionPaths, get_version_path, is_in_private_run
+from pinch.worker.outputs.directory import REJECTED_STATUSES
 from pinch.worker.run.plan import MountPlan
 
 NESTING_REMEDY = "pass --mount-path to the enclosing run"
@@ -26,6 +28,7 @@ class RunMounts(contextlib.ExitStack):
         super().__init__()
         self.directories: list[str] = []  # One for each plan.
         self.owner_addresses: list[str] = []  # Of the enclosing runs whose mounts this run uses or covers.
+        self._shared_paths: dict[str, str] = {}  # The owner's address, for each such mount that it uses.
         self._plans = plans
         self._mounts: list[Mount] = []
         self._paths: VersionPaths | None = None
@@ -67,6 +70,7 @@ class RunMounts(contextlib.ExitStack):
                 f"{version.label} is read through the mount of the enclosing run, with that run's cache, "
                 "limits and output directory"
             )
+            self._shared_paths[path] = owner_address
             return True
         if request_launcher_status(owner_address).changed_directory == path:
             raise UsageError(
@@ -124,3 +128,10 @@ class RunMounts(contextlib.ExitStack):
         """Accept or reject the writes. The first mount has them, so it gets the other mounts' failures."""
         for mount in reversed(self._mounts):
             mount.finish(report)
+        for path, address in self._shared_paths.items() if report.exit_status in REJECTED_STATUSES else ():
+            if request_launcher_status(address).changed_directory == path:  # They cannot be rejected alone.
+                fail_run(
+                    address,
+                    f"an inner run has exited with {report.exit_status}, so what it has written under {path} "
+                    "may be incomplete",
+                )
