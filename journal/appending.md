@@ -13,7 +13,7 @@ building the manifest, confirming every chunk, and the metadata replicas' walk o
   Any other walks the whole tree, so the first append after a restart can be slow.
 - **Collection.** The commit's transaction requires the base to exist. Every collection until then has kept its chunks.
 - **Inherited chunks.** Confirming 5 million one by one would follow the version's size. The publisher instead waits until no
-  placement group is under-replicated, and commits in that epoch. It also [waits for a new audit](bug-K1-append-inherits-damage.md), which the times below do not include.
+  placement group is under-replicated, and commits in that epoch. It also [waits for a new audit](bugs/bug-K1-append-inherits-damage.md), which the times below do not include.
 
 ## Conflicts
 

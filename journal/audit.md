@@ -42,9 +42,9 @@ The largest replica peaked at 411 MiB.
 
 ## What it misses
 
-Files are [inspected](bug-K2-damaged-file-counts-as-copy.md) since these measurements. Damage that leaves a file's status as it is
+Files are [inspected](bugs/bug-K2-damaged-file-counts-as-copy.md) since these measurements. Damage that leaves a file's status as it is
 counts as a copy until a read, `verify` or the scrub quarantines it. A node of release 0.1.0
-is [listed by its inventory](bug-F230-audit-assumes-copies.md).
+is [listed by its inventory](bugs/bug-F230-audit-assumes-copies.md).
 
 False losses during a migration were looked for and not seen: with 4,000 chunks, repair at 1 MiB/s, a growth from 3 to 6 nodes and three drains,
 none of 41 statuses, 37 of them during a migration, reported a lost or single chunk.

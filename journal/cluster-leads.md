@@ -4,22 +4,22 @@ Testers listed these at 820a07a, from reading or from one observation. Each has 
 
 | Lead | Result |
 |---|---|
-| A commit that is sent again publishes a deleted version anew | Fixed with [F1](bug-F1-late-requests.md): `test_publish_neither_registers_nor_commits_again` |
+| A commit that is sent again publishes a deleted version anew | Fixed with [F1](bugs/bug-F1-late-requests.md): `test_publish_neither_registers_nor_commits_again` |
 | A replayed request redoes a cancelled drain or a forced removal | Fixed with F1: `test_membership_changes_are_not_repeated` |
-| A joining replica accepts a snapshot that lacks records | Fixed with [F2](bug-F2-damaged-database-wins.md) |
-| A restarted storage node accepts a lower epoch | Fixed with [F3](bug-F3-disk-from-before-a-restore.md) |
-| It serves revoked tokens until its first poll | [F219](bug-F219-revocation-misses-nodes.md) |
-| After a forced removal, an empty owner counts as reconciled | [F8](bug-F8-forced-removal.md) and [F109](bug-F109-forced-removal-drains-last-holder.md) |
-| A full metadata disk gives no failover, or blocks a recovery | [F231](bug-F231-full-replica-has-no-failover.md) and [F116](bug-F116-full-disk-blocks-recovery.md) |
-| A commit holds a dataset's lock for an hour | [F236](bug-F236-commit-waits-for-silent-replica.md) |
-| Tens of thousands of versions cause timeouts | None with 50,000. The trial found [F160](bug-F160-restore-of-many-records-fails.md) |
+| A joining replica accepts a snapshot that lacks records | Fixed with [F2](bugs/bug-F2-damaged-database-wins.md) |
+| A restarted storage node accepts a lower epoch | Fixed with [F3](bugs/bug-F3-disk-from-before-a-restore.md) |
+| It serves revoked tokens until its first poll | [F219](bugs/bug-F219-revocation-misses-nodes.md) |
+| After a forced removal, an empty owner counts as reconciled | [F8](bugs/bug-F8-forced-removal.md) and [F109](bugs/bug-F109-forced-removal-drains-last-holder.md) |
+| A full metadata disk gives no failover, or blocks a recovery | [F231](bugs/bug-F231-full-replica-has-no-failover.md) and [F116](bugs/bug-F116-full-disk-blocks-recovery.md) |
+| A commit holds a dataset's lock for an hour | [F236](bugs/bug-F236-commit-waits-for-silent-replica.md) |
+| Tens of thousands of versions cause timeouts | None with 50,000. The trial found [F160](bugs/bug-F160-restore-of-many-records-fails.md) |
 | The audit reports false losses during a migration | None in 188 statuses, 184 of them during two drains and their cancellations, on 4 nodes with 1,500 chunks |
-| An append cannot replace a damaged file whose name is not UTF-8 | [F113](bug-F113-removal-of-lost-files.md) |
+| An append cannot replace a damaged file whose name is not UTF-8 | [F113](bugs/bug-F113-removal-of-lost-files.md) |
 | All replicas restart halfway from etcd 3.4 to 3.5 | See below |
-| Cache nodes after a key rotation | [F133](bug-F133-cache-node-after-rotation.md) and [F261](bug-F261-rotation-keeps-cache-revoked.md) |
-| Registrations in a backup block `delete` | [F118](bug-F118-restore-revives-ended-runs.md) |
-| A cluster of `cluster up` has no documented restore | The runbook has it now. Following it showed [F337](bug-F337-publish-before-restore-exits-with-1.md) |
-| The alerts in a real Prometheus | [F111](bug-F111-dead-node-raises-no-alert.md), [F221](bug-F221-rotation-breaks-prometheus.md) and [F245](bug-F245-monitoring-keeps-empty-file.md) |
+| Cache nodes after a key rotation | [F133](bugs/bug-F133-cache-node-after-rotation.md) and [F261](bugs/bug-F261-rotation-keeps-cache-revoked.md) |
+| Registrations in a backup block `delete` | [F118](bugs/bug-F118-restore-revives-ended-runs.md) |
+| A cluster of `cluster up` has no documented restore | The runbook has it now. Following it showed [F337](bugs/bug-F337-publish-before-restore-exits-with-1.md) |
+| The alerts in a real Prometheus | [F111](bugs/bug-F111-dead-node-raises-no-alert.md), [F221](bugs/bug-F221-rotation-breaks-prometheus.md) and [F245](bugs/bug-F245-monitoring-keeps-empty-file.md) |
 
 ## From etcd 3.4 to 3.5
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Runs and `pinch mount` had different rules. A run's writes were unfinished until its launcher accepted them. Those of `pinch mount` stayed valid after any kill,
-which kept markers without their mapped rows ([F413](bug-F413-killed-mount-loses-mapped-rows.md)). Directories of earlier releases lacked facts, which two searches of the run
+which kept markers without their mapped rows ([F413](bugs/bug-F413-killed-mount-loses-mapped-rows.md)). Directories of earlier releases lacked facts, which two searches of the run
 history guessed from modification times (F343, F365, F389). A stop searched `/proc` for inherited descriptors, and missed some (F412).
 
 ## One rule

@@ -51,7 +51,7 @@ What failed on the way:
 ## A replacement agent's `--max-fetch`
 
 A killed agent gives no report, so it publishes its count and its limit in the arena's header, and the next one starts from them.
-The set of blocks was lost, so a block that was read again counted twice. The server now keeps the set ([K28](bug-K28-background-fetch-count.md)).
+The set of blocks was lost, so a block that was read again counted twice. The server now keeps the set ([K28](bugs/bug-K28-background-fetch-count.md)).
 
 ## Ctrl-C in a reader
 

@@ -52,7 +52,7 @@ Without `allow_other`, the kernel gives EACCES to a process with another ID, and
 | Option | Result |
 | --- | --- |
 | Search the command for `sg` | It was in use. It missed `setpriv` and any second script |
-| Poll the descendants' IDs | Missed 10 of 10 short processes ([F235](bug-F235-other-group-finds-no-files.md)) |
+| Poll the descendants' IDs | Missed 10 of 10 short processes ([F235](bugs/bug-F235-other-group-finds-no-files.md)) |
 | `allow_other` with `default_permissions` | Not built. It changes which modes are enforced, and `fusermount3` refuses it on a default machine anyway |
 | Refuse users with several groups | That is nearly everyone |
 | **`allow_other` where it is permitted and an ancestor is private; otherwise forbid changes of ID** | Chosen. `no_new_privs`, and for root no `CAP_SETUID` or `CAP_SETGID`, make the change fail. `sudo` then needs `--allow-setuid` |

@@ -419,7 +419,7 @@ No byte was wrong, no version was lost, no budget was exceeded, and all 206 audi
 | | Finding | Outcome |
 | --- | --- | --- |
 | 25 | Without a mount namespace, a run that followed a stored path into another run's mount could swallow a failed read and exit 0 | 40b70c0: it is refused and exits 69. A `--mount-path` keeps this limit |
-| 26 | Three runs lost their agent or mount server and exited 69, which gave 8 violations. The kernel logged OOM kills in the checker's 96 MiB cgroup, which is lifted only after the analysis starts. All three had `PINCH_FETCH_PROCESSES=2` | The checker's [low limit](#the-check-of-the-last-fixes) exposed [a bug](bug-K13-fetch-processes-cause-memory-kills.md) |
+| 26 | Three runs lost their agent or mount server and exited 69, which gave 8 violations. The kernel logged OOM kills in the checker's 96 MiB cgroup, which is lifted only after the analysis starts. All three had `PINCH_FETCH_PROCESSES=2` | The checker's [low limit](#the-check-of-the-last-fixes) exposed [a bug](bugs/bug-K13-fetch-processes-cause-memory-kills.md) |
 
 Not covered: real machines, power loss, partitions, and every later commit, including the cache tier, cache nodes and 40b70c0.
 
@@ -601,7 +601,7 @@ Seeds 62 and 107 ran at once, at a load average of 60 to 190, and were chosen be
 | bc439e5 | `--seed 107 --seconds 1300 --faults 22` | 24 | 619,871 | None |
 | bc439e5 | `--seed 62 --seconds 1300 --faults 22` | 22 | 868,507 | **2** |
 
-- A run had two caches: [F492](bug-F492-successor-has-second-cache.md).
+- A run had two caches: [F492](bugs/bug-F492-successor-has-second-cache.md).
 - After the last fault, a replica with an old disk rejoined by itself in 158 s, against the checker's limit of 120 s. It copied about 4,100 manifest pages of 304 datasets at a steady 27 a second, one dataset at a time.
   The other two served throughout. No promise states that time, and the limit is unchanged. The run ended there, without its audit and its restore.
 
@@ -651,7 +651,7 @@ overlapped an outage, where rules about availability do not apply.
 
 ### The violations
 
-1. **`crash: node_exit` is a bug in the product** (P8, P10), [F491](bug-F491-damaged-member-file-on-full-disk.md). One fault damaged a replica's files, and the next restarted it on a full disk. It exited
+1. **`crash: node_exit` is a bug in the product** (P8, P10), [F491](bugs/bug-F491-damaged-member-file-on-full-disk.md). One fault damaged a replica's files, and the next restarted it on a full disk. It exited
    with status 2 and "No space left on device", whereas the runbook says that it waits and rejoins by itself. `MemberDirectory.open` rewrites a damaged
    `member.json`, and treats a lack of space as a usage error. A script reproduced it twice, and at `820a07a`, and passes without the damage.
    Nothing was lost: the other replicas kept serving, and this one rejoined when it was started with free space.
@@ -735,7 +735,7 @@ The faults that occurred:
 - `large`: a kill, a pause, a partition, empty and old disks, a corrupt replica, a lost chunk.
 - The upgrades: kills, pauses and partitions.
 
-**Both violations are `share_agent.blocks_reused` (P88), [F494](bug-F494-concurrent-runs-evict-first-blocks.md)**, a bug in the product that is open at that commit. After two concurrent runs that exceed a
+**Both violations are `share_agent.blocks_reused` (P88), [F494](bugs/bug-F494-concurrent-runs-evict-first-blocks.md)**, a bug in the product that is open at that commit. After two concurrent runs that exceed a
 shared agent's disk cache, a rerun reuses almost nothing, whereas workers.md says that such a run keeps its first blocks. The bytes were right: it
 only costs fetches. A script shows it without a fault (0.5 of 32 MiB reused, in 3 of 3 trials, also at `820a07a`), and passes if the two run in turn.
 
@@ -743,9 +743,9 @@ only costs fetches. A script shows it without a fault (0.5 of 32 MiB reused, in 
 With free space and that replica back, it rejoined with all versions and the tag. `network` again damaged a replica and restarted it on a full disk,
 and passed, but its log does not show that `member.json` was hit.
 
-**The same mistake remains one step earlier** ([F495](bug-F495-node-exits-on-full-disk-without-identity.md)), and is open at that commit: a replica with an empty directory or a damaged `identity.json` exits with
+**The same mistake remains one step earlier** ([F495](bugs/bug-F495-node-exits-on-full-disk-without-identity.md)), and is open at that commit: a replica with an empty directory or a damaged `identity.json` exits with
 status 2 if it starts on a full disk. `820a07a` does so too (tried with the empty directory). Started again with free space, it rejoins, and nothing is lost.
 
 **The self-test passed:** all 212 rules reported their falsification.
 
-The only later change of the source is the timeout of [F493](bug-F493-slow-receipt-read-fails-commit.md).
+The only later change of the source is the timeout of [F493](bugs/bug-F493-slow-receipt-read-fails-commit.md).

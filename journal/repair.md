@@ -32,7 +32,7 @@ that commit later confirm their chunks on it directly. It is *reconciled* if one
 Otherwise it keeps the copies, stays uncounted, answers 503 for what it lacks, and tries again. Sources leave the
 placement only when both owners are reconciled, so a dead node that may hold the only copy stays listed.
 
-A source or a new owner also stops being damaged once it has [pulled the chunks that have one copy](bug-F339-restart-during-migration.md).
+A source or a new owner also stops being damaged once it has [pulled the chunks that have one copy](bugs/bug-F339-restart-during-migration.md).
 
 **Deleting surplus copies.** A node deletes a chunk of a group that it does not hold only after both owners hash and confirm the
 chunk in epoch *e*, and only while it is itself in *e*; a lock keeps the epoch from changing during the deletion. A

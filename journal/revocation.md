@@ -14,7 +14,7 @@ Only the chosen options were built.
 | Short-lived capabilities | A capability that expires in a minute ends every job a minute into an outage, and needs close clocks. |
 | Ask a replica for each new capability | An outage blocks every connection to a node that the run has not used yet. |
 | The list in the placement | Each revocation would be an epoch, which restarts commits and collections. |
-| **Each node polls for the list every 10 s, and saves it** | Chosen. 1,000 nodes send 100 requests a second to three replicas, which answer from memory. [Further paths](bug-F219-revocation-misses-nodes.md) cover outages. |
+| **Each node polls for the list every 10 s, and saves it** | Chosen. 1,000 nodes send 100 requests a second to three replicas, which answer from memory. [Further paths](bugs/bug-F219-revocation-misses-nodes.md) cover outages. |
 
 | For replicas | Result |
 |---|---|

@@ -18,4 +18,4 @@ The first version passed as root, but without root `touch {data}/x` got `EACCES`
 first `stat`, and refuses writes to an inode with an unmapped owner. The launcher now calls `stat`, and so waits for the server.
 
 The constant path and the namespace gave wrong answers, and were later replaced by a visible path that names the version:
-see [F48](bug-F48-path-absent-outside-run.md) and [F49](bug-F49-one-path-for-all-versions.md).
+see [F48](bugs/bug-F48-path-absent-outside-run.md) and [F49](bugs/bug-F49-one-path-for-all-versions.md).

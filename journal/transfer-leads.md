@@ -4,12 +4,12 @@
 
 | Lead | Result |
 |---|---|
-| A HEAD with `Content-Length: 0` | A bug: [F104](bug-F104-http-import-trusts-head-length.md) |
-| Whole-second timestamps during a publish | Two bugs: [F105](bug-F105-whole-second-timestamps.md), [F180](bug-F180-whole-second-check-misses-mixed-tree.md) |
-| `export --overwrite` and the last copy of a lost chunk | Two bugs: [F101](bug-F101-export-removes-last-copy.md), [F234](bug-F234-export-replaces-last-copy.md) |
-| An export that resumes after a failed `fsync` | A bug: [F102](bug-F102-export-resumes-unsynced-data.md) |
-| `filecache::` URLs | Refused: [F44](bug-F44-import-details.md), `test_caching_url_is_refused` |
-| Resuming an HTTP import after a rewrite that keeps the time | A bug: [F103](bug-F103-http-import-resumes-stale-digests.md) |
+| A HEAD with `Content-Length: 0` | A bug: [F104](bugs/bug-F104-http-import-trusts-head-length.md) |
+| Whole-second timestamps during a publish | Two bugs: [F105](bugs/bug-F105-whole-second-timestamps.md), [F180](bugs/bug-F180-whole-second-check-misses-mixed-tree.md) |
+| `export --overwrite` and the last copy of a lost chunk | Two bugs: [F101](bugs/bug-F101-export-removes-last-copy.md), [F234](bugs/bug-F234-export-replaces-last-copy.md) |
+| An export that resumes after a failed `fsync` | A bug: [F102](bugs/bug-F102-export-resumes-unsynced-data.md) |
+| `filecache::` URLs | Refused: [F44](bugs/bug-F44-import-details.md), `test_caching_url_is_refused` |
+| Resuming an HTTP import after a rewrite that keeps the time | A bug: [F103](bugs/bug-F103-http-import-resumes-stale-digests.md) |
 | Case-insensitive destinations | [No wrong tree on exFAT](export-and-verify.md#case-insensitive-destinations) |
 
 ## Fuzzers

@@ -50,7 +50,7 @@ times the largest burst that it had seen. One burst of 24 blocks after the 40th 
 only about 1.3 ms: the rest was software. Timestamps showed 1.2 ms from the reader's miss to the request leaving, half
 of it in the predictors. Sending the demand first and flushing at once took the stall of 420 misses from 10.9 to 10.3 s.
 
-Padding costs at most 0.1% of the version at the start (19 MB here) and 25 MB for the burst. The burst was [later removed](bug-K19-study-start.md). Padding is counted in
+Padding costs at most 0.1% of the version at the start (19 MB here) and 25 MB for the burst. The burst was [later removed](bugs/bug-K19-study-start.md). Padding is counted in
 `bytes_fetched`, marked as prefetch so that a busy node sheds it, and used only with at most 48 nodes and a round trip of
 4 ms or more. Real chunks were rejected as padding because they cost the nodes disk reads. The first version skipped the
 warm-up when an identical command had a trace; an unseeded random analysis then paid 41 ms again, so the fourth miss now

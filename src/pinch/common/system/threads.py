@@ -1,4 +1,4 @@
-"""Threads within `ulimit -v` and the limits on processes (journal/bug-F90-process-limits.md)."""
+"""Threads within `ulimit -v` and the limits on processes (journal/bugs/bug-F90-process-limits.md)."""
 
 import contextlib
 import functools

@@ -1,4 +1,4 @@
-"""Bounds the traffic of prefetches that evict each other (journal/bug-K17-fetch-storm.md)."""
+"""Bounds the traffic of prefetches that evict each other (journal/bugs/bug-K17-fetch-storm.md)."""
 
 from dataclasses import dataclass
 

@@ -10,7 +10,7 @@ changes the ctime.
 **Test.** `tests/integration/test_publish.py`: `test_write_through_mapping_that_is_undone_is_refused`. Its tmpfs case is an
 expected failure.
 
-**Cost and limits.** [Publishing](publishing.md#writers-that-use-mmap) has the cost of the call. It stays open on tmpfs,
+**Cost and limits.** [Publishing](../publishing.md#writers-that-use-mmap) has the cost of the call. It stays open on tmpfs,
 which has no writeback and never changes a time for a mapping: a reader cannot tell such a writer from an idle mapping, which
 must stay publishable.
 

@@ -1,6 +1,6 @@
 # Repair never copied from a failed disk
 
-**Found.** It was a recorded limit of [disk faults](disk-faults.md). A disk that had turned read-only kept the last copy of a
+**Found.** It was a recorded limit of [disk faults](../disk-faults.md). A disk that had turned read-only kept the last copy of a
 chunk.
 
 **Cause.** Such a node is dead, and reconciliation asks only live holders. It stops being a holder once the new owners agree.

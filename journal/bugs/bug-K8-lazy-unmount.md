@@ -3,7 +3,7 @@
 A documented limit, which the mount tester reproduced: after `fusermount3 -uz` of a `pinch mount`, an open array summed to 0.
 
 **Cause.** The path then led to the empty mount point, and those lookups reached no server. No errno would help, since zarr 2 takes
-all of them for an absent chunk ([mount-lifetime.md](mount-lifetime.md)).
+all of them for an absent chunk ([mount-lifetime.md](../mount-lifetime.md)).
 
 **Fix.** While a mount without a launcher has readers, the directory beneath it holds a symlink for each top-level name, to
 `/proc/SERVER/fd/N/./NAME`. N is the descriptor that keeps the mount busy, so a detached mount stays reachable, without a gap and without root.

@@ -7,7 +7,7 @@
 **Cause.** A node starts as damaged in all of its groups, since its disk may be old. Only an owner's complete pull cleared that, and nothing did for a source.
 
 **Fix.** A damaged source or new owner lists all other holders, and pulls the chunks that only one of them has. Every chunk is then on two
-holders, whatever the node had lost, which is all that [the argument](repair.md#the-argument) needs of an intact one. That also repairs a node that has lost its disk.
+holders, whatever the node had lost, which is all that [the argument](../repair.md#the-argument) needs of an intact one. That also repairs a node that has lost its disk.
 
 **Test.** `test_append_succeeds_after_a_restart_during_a_drain` in `tests/faults/test_migration_faults.py`.
 

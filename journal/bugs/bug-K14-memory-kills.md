@@ -4,7 +4,7 @@
 
 **Cause.** The memory tier never shrank, and the prediction process ended only at 16 MiB of headroom. Pinch's processes had also grown by 19 MiB.
 
-**Fix.** The agent samples the headroom, shrinks the tier and ends optional processes. [memory-pressure.md](memory-pressure.md) has the design and the
+**Fix.** The agent samples the headroom, shrinks the tier and ends optional processes. [memory-pressure.md](../memory-pressure.md) has the design and the
 measurements of its first version, which were not repeated for this one. The tier gives back up to 50 MiB on such a worker, more than the processes have grown.
 A cgroup below 48 MiB is refused: at 32 MiB the agent was killed during its imports, and at 48 MiB a small run passed.
 

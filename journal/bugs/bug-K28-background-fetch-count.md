@@ -2,13 +2,13 @@
 
 **Found by** the review of the documented limits.
 
-**Cause.** An agent's set of read blocks ended with it. Continuing only the count had once stalled a reader that read its blocks again ([finding 19](promise-check.md)).
+**Cause.** An agent's set of read blocks ended with it. Continuing only the count had once stalled a reader that read its blocks again ([finding 19](../promise-check.md)).
 
 **Fix.** The mount server keeps the set of blocks and pages that it has read, and sends it to each later agent with the count and the limit. Each such agent's report goes to
 the history, since standard error may be closed. Asking the old agent for its set would also cover handles, but not a killed agent ([K32](bug-K32-identical-runs.md)).
 For a `--with` dataset, the count is the server's own, and it asks the agent for the limit ([F184](bug-F184-background-reader-loses-limit.md)).
 
-Concurrent default budgets fit the machine through the [memory monitor](memory-pressure.md). Each default disk tier stops growing while half of its size is still free.
+Concurrent default budgets fit the machine through the [memory monitor](../memory-pressure.md). Each default disk tier stops growing while half of its size is still free.
 
 **Refetches** still count once: the budget forces them, and failing the run would lose a valid result. They were silent until the summary line, which a killed
 run never prints. The agent now prints a notice once the traffic exceeds twice the limit, or the version, by 30 MiB, and at each doubling. The script

@@ -1,7 +1,7 @@
 # A revoked token gave status 69, and a late signal a traceback
 
-**Found.** Both were recorded limits, in [the release review](release-review.md) and [intermittent
-failures](intermittent-failures.md).
+**Found.** Both were recorded limits, in [the release review](../release-review.md) and [intermittent
+failures](../intermittent-failures.md).
 
 **Cause.** The fetcher keeps a node's refusal only as text. A signal raised KeyboardInterrupt inside the closing event loop.
 

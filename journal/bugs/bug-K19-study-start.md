@@ -50,7 +50,7 @@ No rule avoids both, since nothing tells the end of a shard from the middle of a
 ## The run that fetched 61 MB
 
 **Cause.** It was no guess. In `python -m benchmarks.scale.local --storage-nodes 12 herd --dataset-chunks 400 --workers 30` on four cores, all runs had 33 to 35 MiB of distinct blocks,
-but 14 received 52 to 55. After its 40th miss, a run requested 1.5 MiB of [padding](transport.md#padding) from every node, of up to 48.
+but 14 received 52 to 55. After its 40th miss, a run requested 1.5 MiB of [padding](../transport.md#padding) from every node, of up to 48.
 
 **Fix.** That burst is removed. The initial padding stays, at no more than 0.1% of the version. The same command then fetched 34 to 38 MB a run, instead of 35 to 58.
 

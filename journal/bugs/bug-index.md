@@ -1,7 +1,7 @@
 # Index of bugs
 
 K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 522 that have a file `bug-ID-*.md`.
-Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
+Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
 ## Fixed: 431
 

@@ -8,7 +8,7 @@ A documented limit of `pinch mount`, of a run's background processes and of note
 
 | Way to end the read | Result |
 | --- | --- |
-| An errno | zarr 2 returns fill values, and `np.fromfile` a wrong array ([mount-lifetime.md](mount-lifetime.md)) |
+| An errno | zarr 2 returns fill values, and `np.fromfile` a wrong array ([mount-lifetime.md](../mount-lifetime.md)) |
 | A signal with a handler | The same, once the handler returns (measured there) |
 | SIGKILL of the reader | Its consumers go on: a shell pipeline whose first command was killed printed the count of half its input, with status 0 |
 | SIGKILL of the consumers too | Under `pinch mount` they are unknown. It would also discard a notebook's state, although a returning node or a new publish can still end the wait |

@@ -1,6 +1,6 @@
 # An append inherited chunks with one good copy or none
 
-**Found.** It was a recorded limit of [appending](appending.md), which the history tester confirmed: after an append over a
+**Found.** It was a recorded limit of [appending](../appending.md), which the history tester confirmed: after an append over a
 corrupt replica, the loss of the other node lost the new version.
 
 **Cause.** The append accepted an audit of any age, or none, and the audit counted names.

@@ -1,6 +1,6 @@
 # A truncated or corrupt file counted as a copy
 
-**Found.** It was a recorded limit of [the audit](audit.md). `status --check` passed while one more loss was fatal.
+**Found.** It was a recorded limit of [the audit](../audit.md). `status --check` passed while one more loss was fatal.
 
 **Cause.** The audit compared only names.
 

@@ -12,7 +12,7 @@
 | C2 | Two copies of every chunk, or `--allow-damage` | Two copies, after [a new audit](bug-K1-append-inherits-damage.md). The option [applies only to removals](bug-F198-allow-damage-commits-lost-chunks.md) | A removal with the option inherits damage |
 | C3 | The default `--max-fetch` is half of the version, or at least the budget | The larger of the two (`resolve_max_fetch`). The summary line keeps a whole small version from being silent | |
 | C4 | A run fetches at most twice the limit plus 30 MiB, but refetches count once | The bound is of distinct bytes, and excludes nothing at the default limit | [Traffic has no bound](bug-K28-background-fetch-count.md) |
-| C5 | The budget is for a worker or a run; the tiers are fixed, or grow | The budget caps tiers that grow and shrink. Concurrent runs [shrink to fit the machine](memory-pressure.md) | One figure for a machine needs a shared agent |
+| C5 | The budget is for a worker or a run; the tiers are fixed, or grow | The budget caps tiers that grow and shrink. Concurrent runs [shrink to fit the machine](../memory-pressure.md) | One figure for a machine needs a shared agent |
 | C6 | A failed run's writes move aside, or stay | They move after 69, 74 or a kill. After the analysis's own failure they stay, as on a local copy, and `save` refuses them | |
 | C7 | A notebook's handle returns the right bytes or waits, or raises | It waits for unavailable data. After a dead agent or a linked file it raises past `except Exception` | [The wait has no end](bug-K31-read-waits-forever.md) |
 | C8 | A caught failure gives 69, 159 or no status | 69, [also for a worker's failure, and after `os._exit` or `exec`](bug-K7-abrupt-exit.md) | 159 after an exit from native code |

@@ -1,6 +1,6 @@
 # `gc` might never finish during a migration
 
-**Found.** It was a recorded limit of [garbage collection](garbage-collection.md).
+**Found.** It was a recorded limit of [garbage collection](../garbage-collection.md).
 
 **Cause.** A migration changes the epoch every 10 s. Each change restarted the walk of the manifests and the sweep, up to 20
 times.

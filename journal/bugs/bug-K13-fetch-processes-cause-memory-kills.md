@@ -4,7 +4,7 @@
 
 **Cause.** `PINCH_FETCH_PROCESSES` started that many processes, of over 20 MiB each, whatever the memory limit, and nothing ended them.
 
-**Fix.** A fetch process starts only while the [memory monitor](memory-pressure.md) has 28 MiB to spare for it, and all end in a shortage.
+**Fix.** A fetch process starts only while the [memory monitor](../memory-pressure.md) has 28 MiB to spare for it, and all end in a shortage.
 The first version of that monitor exempted a fixed number, and blamed finding 26 on the checker. That left the kill to any user who sets the variable.
 
 **Test.** `integration/test_memory_pressure.py::test_fixed_count_of_fetch_processes_is_lowered_to_what_fits`.
