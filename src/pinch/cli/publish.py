@@ -22,6 +22,7 @@ from pinch.model.names import parse_reference
 from pinch.tools.cluster.administration import parse_dataset_name
 from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.local_source import EmptySource, LocalSource
+from pinch.tools.publisher.output_deletions import DeletionChecker
 from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.source import Source
 from pinch.tools.publisher.virtual_datasets import check_published_output
@@ -166,6 +167,9 @@ def command(
         process_count=processes,
         timeout_seconds=timeout,
     )
+    if derivation and isinstance(source, LocalSource):
+        checker = DeletionChecker(source, parse_dataset_name(name), derivation)
+        options = options._replace(check_base=checker.check_base)
     if isinstance(source, LocalSource):
         check_published_output(source, parse_dataset_name(name) if derivation else "", prefix)
     publish_and_print(source, name, options, as_json)

@@ -85,6 +85,7 @@ class PublishOptions(NamedTuple):
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
     report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None
     check_commit: Callable[[], None] = lambda: None  # Called before each attempt to commit. It may raise.
+    check_base: Callable[[VersionTree], Awaitable[None]] | None = None  # Called with each base. It may raise.
     # Instead of `derivation`: the writer derives the version from the latest one, if there is any.
     create_writer: Callable[[sqlite3.Connection], DerivedManifestWriter] | None = None
     # Called while the publish is still registered: until then, a retry finds its version.
@@ -476,6 +477,8 @@ class _Publish:
         saved_count = self._manifest.pages.row_count
         if self._derived_writer:
             base_tree = self._open_tree(base) if base else None
+            if base_tree and self._options.check_base:
+                await self._options.check_base(base_tree)
             await self._derived_writer.select_edits(base_tree, partial(self._find_tree, versions))
             manifest = await self._derived_writer.derive_manifest(base_tree)
         else:
