@@ -12,6 +12,7 @@ from pinch.common.system.procfs import read_thread_state
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.mount.mountpoint import is_mounted
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.jobs import (
     PINCH,
     USER_WITHOUT_NAMESPACES,
@@ -103,6 +104,67 @@ def test_file_that_is_open_at_the_command_s_end_keeps_its_later_writes(
     (tmp_path / "resume").write_text("\n")
     analysis.finish(status)
     assert read_output(cluster, label, "cat log") == "first\nsecond\n"
+
+
+def test_save_includes_the_writes_of_a_job(cluster, label, start_job, tmp_path):
+    rest = "echo data > $PINCH_DATA/late; echo results > $PINCH_RESULTS/late"
+    analysis, _ = start_job(JOB_STARTS[0], [*WAIT_FOREVER, "--results-directory", "results"], rest=rest)
+    end_command(analysis)
+    (tmp_path / "resume").write_text("\n")
+    analysis.finish()
+    name = label.partition("@")[0]
+    cluster.run_pinch("save", "output", name, ".")
+    cluster.run_pinch("save", "results", name, "--into", "results")
+    expected_files = {"early": b"early\n", "late": b"data\n", "results/late": b"results\n"}
+    assert cluster.read_files(name) == cluster.read_files(label) | expected_files
+
+
+@pytest.mark.parametrize("fault, status", [(None, 0), ("refused write", 74), ("max_fetch", 69)])
+def test_failure_that_a_job_swallows_fails_the_run(cluster, label, start_job, tmp_path, fault, status):
+    """The failure follows the command's exit. The job's marker would vouch for an incomplete output."""
+    options = [*WAIT_FOREVER, *["--max-fetch", "1kB", "--stall-timeout", "0.1"] * (fault == "max_fetch")]
+    rest = "cd $PINCH_DATA; cp large new/copy; touch marker"
+    analysis, _ = start_job(JOB_STARTS[0], options, "mkdir $PINCH_DATA/new", rest)
+    end_command(analysis)
+    if fault == "refused write":
+        (tmp_path / "output/new").rmdir()
+    (tmp_path / "resume").write_text("\n")
+    analysis.finish(status)
+    expected_names = ["large", "value"] if fault else ["early", "large", "marker", "new", "value"]
+    assert read_output(cluster, label, "ls").split() == expected_names
+
+
+# Its child writes a row through a mapping and then a marker, once the command has exited.
+MAPPED_WRITER = """
+import mmap, os, signal, sys
+data = os.environ["PINCH_DATA"]
+os.ftruncate(descriptor := os.open(f"{data}/rows", os.O_RDWR | os.O_CREAT), 1)
+rows, marker = mmap.mmap(descriptor, 1), open(f"{data}/marker", "wb", buffering=0)
+receiver, sender = os.pipe()
+if os.fork():
+    os._exit(0)
+os.close(sender), os.read(receiver, 1)
+rows[0] = ord("1")
+marker.write(b"done")
+print(flush=True)
+signal.pause() if sys.argv[1] == "True" else os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_output_has_no_marker_without_its_mapped_row(cluster, label, tmp_path, monkeypatch, is_killed):
+    monkeypatch.chdir(tmp_path)
+    run = ["run", label, *WAIT_FOREVER, "--output-directory", "output", "--", sys.executable, "-c"]
+    command = [*PINCH_COMMAND, *run, MAPPED_WRITER, str(is_killed)]
+    pipes = dict.fromkeys(("stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen(command, env=cluster.environment, text=True, **pipes) as process:
+        assert process.stdout.readline()
+        if is_killed:
+            assert any("the run waits up to" in line for line in process.stderr)
+            process.terminate()
+        process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == (74 if is_killed else 0)
+    assert read_output(cluster, label, "cat rows marker || true") == ("" if is_killed else "1done")
 
 
 def test_waiting_run_keeps_its_version_and_its_directories(cluster, label, start_job, tmp_path):

@@ -104,6 +104,18 @@ def test_continued_run_reads_its_earlier_output_under_a_stored_path(cluster, lab
     other.finish()
 
 
+def test_stored_path_leads_to_the_version_after_the_mount_root_is_cleaned(start_run, mount_root):
+    """The second of two concurrent runs has stored it. Another machine has an empty mount root too."""
+    runs = [start_run(), start_run()]
+    stored_path = runs[1].evaluate("str(data.resolve() / 'value')")
+    for run in runs:
+        run.finish()
+    shutil.rmtree(mount_root / f"pinch-{os.geteuid()}")
+    later_run = start_run()
+    assert later_run.evaluate(f"open({stored_path}).read()") == "'one'"
+    later_run.finish()
+
+
 @pytest.mark.parametrize("victim", ["launcher", "agent", "server", "supervisor", "analysis", "whole job"])
 def test_kill_of_a_run_leaves_the_others_their_answer_and_budget(start_run, victim):
     options = ["--cache-budget", "4MiB", "--max-fetch", "100%"]

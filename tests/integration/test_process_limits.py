@@ -145,13 +145,16 @@ def test_run_near_the_process_limit_of_a_job_is_refused_or_succeeds(cluster, ver
     assert (statuses[0], statuses[-1]) == (75, 0)
 
 
-@pytest.mark.parametrize("kind, limit_mib", [("address space", 64), ("memory", 20), ("memory", 44)])
+@pytest.mark.parametrize(
+    "kind, limit_mib", [("address space", 64), ("memory", 20), ("memory", 44), ("memory", 256)]
+)
 def test_run_with_little_memory_ends_with_the_right_bytes_or_a_failure(cluster, version, kind, limit_mib):
     with create_memory_cgroup(limit_mib * MIB) as cgroup:
         prefix = cgroup.build_prefix() if kind == "memory" else ["prlimit", f"--as={limit_mib * MIB}"]
         result = compare_content(cluster, version, prefix)
         wait_until(lambda: not cgroup.get_process_ids())
     assert result.returncode in (0, 69, 75, 137, -signal.SIGKILL) and not result.stdout, result.stderr
+    assert result.returncode == 0 or limit_mib < 256, result.stderr  # The control.
 
 
 @pytest.mark.parametrize(("index", "name"), [(0, "agent"), (1, "mount server")])

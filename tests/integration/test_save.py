@@ -92,6 +92,14 @@ def test_repeated_save_creates_no_version(cluster, version, tmp_path):
     assert labels == [f"{version.dataset_name}@2\n"] * 2
 
 
+def test_empty_file_that_two_runs_have_truncated_is_no_conflict(cluster, tmp_path):
+    version = cluster.publish_files({"errors.log": b""})
+    for task in "ab":
+        directory = run_successfully(cluster, version, tmp_path / task, f"echo 1 > {task} 2> errors.log")
+        cluster.run_pinch("save", directory, version.dataset_name, task, "errors.log")
+    assert cluster.read_files(version.dataset_name) == {"errors.log": b"", "a": b"1\n", "b": b"1\n"}
+
+
 def test_replace_restores_inherited_files_of_every_size(cluster, tmp_path):
     sizes = {"empty": 0, "inline": 100, "chunks": CHUNK_BYTES + 1}
     source = write_tree(
@@ -250,6 +258,27 @@ def test_only_the_last_writer_of_an_output_directory_is_saved(cluster, version, 
     run_successfully(cluster, version, directory, "ls")  # A reader does not become the writer.
     assert_refused(cluster, "has failed with status 1", directory, name, ".")
     assert_refused(cluster, "the later run", first_report, name, ".")
+
+
+def test_writes_of_a_later_run_on_another_machine_are_not_saved(cluster, version, tmp_path):
+    """This machine's history lacks that run."""
+    name, directory = version.dataset_name, tmp_path / "output"
+    run_successfully(cluster, version, directory, "put 1 result")
+    run = ["run", version.label, "--output-directory", directory, "--", "rm", "-r", "{data}/sub-0"]
+    cluster.run_pinch(*run, environment=cluster.environment | {"XDG_STATE_HOME": str(tmp_path)})
+    assert_refused(cluster, "the later run", tmp_path / "output.json", name, ".")
+    cluster.run_pinch("save", directory, name, ".")
+    assert sorted(cluster.read_files(name)) == ["result", "sub-1/raw.bin", "sub-2/raw.bin"]
+
+
+@pytest.mark.parametrize("target", ["../neighbor", "$PINCH_DATA/sub-0/raw.bin"])
+def test_symlink_is_not_resolved_outside_the_output_directory(cluster, version, tmp_path, target):
+    name, script = create_dataset_name(), f"put 1 a; ln -s a inner; ln -s {target} outer"
+    (tmp_path / "neighbor").write_bytes(b"the run never saw this")
+    directory = run_successfully(cluster, version, tmp_path / "output", script)
+    assert_refused(cluster, "symlink", directory, name, "a", "inner", "outer")
+    cluster.run_pinch("save", directory, name, "a", "inner", "--exclude", "outer")
+    assert cluster.run_pinch("cat", f"{name}@1/inner").stdout == "1\n"
 
 
 def test_output_directory_without_its_record_is_refused(cluster, version, tmp_path):

@@ -206,6 +206,100 @@ def test_run_of_another_version_refuses_a_pickle_at_its_first_use(cluster, tmp_p
     assert result.returncode == 0, result.stderr
 
 
+@pytest.mark.pinned
+def test_standing_worker_gives_no_library_another_version(cluster, sources, tmp_path):
+    """The worker has read version 2 for an earlier task. No library may return that, or a fill value."""
+    code = """
+        import json, pickle, subprocess, sys, dask, distributed
+        from tests.libraries.version_readers import LIBRARIES
+
+        def read_object(library, data):
+            try:
+                with dask.config.set(scheduler="synchronous"):
+                    return int(LIBRARIES[library][1](pickle.loads(data)))
+            except Exception as error:
+                return "refused" if "has pinned" in f"{error} {error.__cause__}" else repr(error)
+
+        name, *numbers = sys.argv[1:]
+        if len(numbers) == 1:
+            url = f"pinch://{name}@{numbers[0]}"
+            pickles = {library: pickle.dumps(create(url)) for library, (create, _) in LIBRARIES.items()}
+            pickle.dump(pickles, sys.stdout.buffer)
+        else:
+            outputs = [subprocess.check_output([sys.executable, __file__, name, item]) for item in numbers]
+            with distributed.Client(processes=False, dashboard_address=None) as client:
+                for pickles in map(pickle.loads, outputs):
+                    futures = (client.submit(read_object, *item, pure=False) for item in pickles.items())
+                    print(json.dumps(dict(zip(pickles, (future.result() for future in futures)))))
+    """
+    from tests.libraries.version_readers import LIBRARIES
+
+    name = cluster.publish_directory(sources[0]).dataset_name
+    cluster.publish_directory(sources[1], name)
+    output = run_command(cluster, [sys.executable, write_script(tmp_path, code), name, 2, 1], tmp_path).stdout
+    own_outcomes, other_outcomes = map(json.loads, output.splitlines())
+    assert own_outcomes == dict.fromkeys(LIBRARIES, 2)
+    assert other_outcomes == dict.fromkeys(LIBRARIES, "refused")
+
+
+@pytest.mark.pinned
+@pytest.mark.parametrize("zarr_version", [2, 3])
+def test_zarr_takes_no_refusal_for_an_absent_chunk(cluster, sources, tmp_path, zarr_version):
+    """The array is open already, so only its chunks' reads can be refused."""
+    code = """
+        import pickle, sys, fsspec, pinch, pytest, zarr
+
+        url, mode = f"pinch://{sys.argv[1]}", sys.argv[2]
+        if mode == "create":
+            print(pickle.dumps(zarr.open(f"{url}@1/data.zarr/value", mode="r")).hex())
+        elif mode == "read":
+            print(pickle.loads(bytes.fromhex(sys.argv[3]))[0])
+        else:
+            pytest.raises(pinch.UsageError, zarr.open, f"{url}/data.zarr", mode="r").match("version number")
+            print(zarr.open(f"{url}@2/data.zarr/value", mode="r")[0])
+            with pytest.raises(pinch.UsageError, match="has pinned"):
+                pickle.loads(bytes.fromhex(sys.argv[3]))[0]
+    """
+    name = cluster.publish_directory(sources[0]).dataset_name
+    cluster.publish_directory(sources[1], name)
+
+    def run_reader(*arguments):
+        command = [sys.executable, write_script(tmp_path, code), name, *arguments]
+        return run_command(cluster, command, tmp_path, zarr_version=zarr_version).stdout.strip()
+
+    pickled = run_reader("create")
+    assert [run_reader(mode, pickled) for mode in ("read", "refuse")] == ["1", "2"]
+
+
+def test_pickles_of_earlier_releases_read_their_version_or_are_refused(cluster, tmp_path):
+    """Such a file system has pins as its state and, from 9fa215b, as options. They resolve no bare name."""
+    version = cluster.publish_files({"value": b"1"})
+    cluster.publish_files({"value": b"2"}, version.dataset_name)
+    code = """
+        import pickle, sys, fsspec, pinch, pytest
+
+        label, digest = sys.argv[1:]
+        name = label.partition("@")[0]
+
+        class EarlierFileSystem:
+            def __init__(self, **options):
+                self.options = options
+
+            def __reduce__(self):
+                arguments = fsspec.get_filesystem_class("pinch"), (), self.options
+                return fsspec.spec.make_instance, arguments, {label: digest}
+
+        reader = f"cpinch.worker.client.attachment\\nrestore_reader\\n(V{label}\\nV{digest}\\ntR."
+        print(pinch.Dataset(pickle.loads(reader.encode())).open("value").read())
+        for options in ({}, {"dataset_names": [name], "pins": {name: (label, digest)}}):
+            filesystem = pickle.loads(pickle.dumps(EarlierFileSystem(**options)))
+            print(filesystem.cat_file(f"{label}/value"))
+            pytest.raises(pinch.UsageError, filesystem.cat_file, f"{name}/value").match("no version number")
+    """
+    result = run_script(cluster, code, tmp_path, version.label, version.manifest_digest)
+    assert (result.returncode, result.stdout) == (0, "b'1'\n" * 3), result.stderr
+
+
 def test_pickle_is_saved_again_without_the_cluster(cluster, create_cluster, tmp_path):
     """It still reads its version afterwards, and no version of that number in another cluster."""
     name, other_cluster = publish_first_version(cluster), create_cluster(2)

@@ -285,3 +285,6 @@ def test_duckdb_expands_a_pattern_as_with_any_fsspec_file_system(cluster, tmp_pa
     local_rows, fsspec_rows, rows = query_duckdb(cluster, tmp_path, paths, patterns)
     assert rows == fsspec_rows
     assert rows[0] != local_rows[0] and sorted(rows[0]) == sorted(local_rows[0])
+    # No other difference is silent: one of the two queries fails.
+    assert all(pair[0] == pair[1] or "error" in pair for pair in zip(local_rows[1:], rows[1:], strict=True))
+    assert rows[3] == [0, 4]  # No file is read twice.

@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from checker.promises.access import check_revocation
+from checker.promises.availability import check_availability
 from checker.promises.copies import check_copies
 from checker.promises.workflows import check_workflows
 
@@ -65,3 +67,31 @@ def test_step_that_expects_status_69_has_its_output_checked(stdout, stderr, faul
     step = {"kind": "step", "workflow": "retry", "step": "run", "expected": expected, **INTERVAL}
     step |= {"status": 69, "stdout": stdout, "stderr": stderr}
     assert bool(list(check_workflows([step, *faults]))) == is_violation
+
+
+UNCONFIRMED_MESSAGE = "1 storage node(s) have not confirmed: storage-0."
+
+
+def create_revocation(stderr):
+    fields = {"token": "a", "status": 69, "stderr": stderr, "was_killed": False}
+    return {"kind": "revocation", **fields, **INTERVAL}
+
+
+@pytest.mark.parametrize(
+    ("stderr", "faults", "is_violation"),
+    [
+        (UNCONFIRMED_MESSAGE, [create_fault()], False),
+        (UNCONFIRMED_MESSAGE, [], True),
+        (UNCONFIRMED_MESSAGE, [create_fault(start=20)], True),
+        ("an error", [create_fault()], True),
+    ],
+)
+def test_revocation_is_unconfirmed_only_during_a_fault(stderr, faults, is_violation):
+    assert bool(list(check_availability([create_revocation(stderr), *faults]))) == is_violation
+
+
+@pytest.mark.parametrize(("status", "is_violation"), [(77, False), (0, True)])
+def test_replicas_must_enforce_an_unconfirmed_revocation(status, is_violation):
+    use = {"kind": "token_use", "token": "a", "status": status, "stderr": "", "start": 12, "end": 13}
+    events = [create_revocation(UNCONFIRMED_MESSAGE), use, create_fault()]
+    assert bool(list(check_revocation(events))) == is_violation
