@@ -27,18 +27,22 @@ os.environ["PYNWB_NO_CACHE_DIR"] = "1"
 hypothesis.settings.load_profile("ci")
 
 
+def is_fault_test(item):
+    is_marked = item.get_closest_marker("node_fault") is not None
+    return is_marked or item.path.is_relative_to(Path(__file__).with_name("faults"))
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     for item in items:
-        if item.path.parent.name == "faults":
+        if is_fault_test(item):
             item.add_marker(pytest.mark.low_load)
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     """Fault tests have the product's timeouts. In the others, a slow node must not count as a failed one."""
-    is_fault_test = item.path.is_relative_to(Path(__file__).with_name("faults"))
-    os.environ[TIMEOUT_FACTOR_VARIABLE] = "1" if is_fault_test else TIMEOUT_FACTOR
+    os.environ[TIMEOUT_FACTOR_VARIABLE] = "1" if is_fault_test(item) else TIMEOUT_FACTOR
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -41,6 +41,7 @@ with Cluster(pathlib.Path(sys.argv[1]), 2, embedded_metadata=False, host="192.0.
 """
 
 
+@pytest.mark.node_fault
 def test_up_restarts_only_stopped_nodes_and_down_stops_all(create_cluster):
     cluster = create_cluster(2, embedded_metadata=False)
     version = cluster.publish_files({"a": b"a" * 5000})

@@ -120,6 +120,7 @@ def test_several_processes_export_small_files_and_a_segmented_file(cluster, tmp_
     (tmp_path / "copy/segmented").unlink()
 
 
+@pytest.mark.node_fault
 def test_export_survives_one_bad_replica_and_names_a_lost_chunk(create_cluster, tmp_path):
     cluster = create_cluster(2)
     files = create_random_files(30, 5000, 0)
@@ -151,6 +152,7 @@ def test_export_survives_one_bad_replica_and_names_a_lost_chunk(create_cluster, 
     assert not (tmp_path / "third/file-00000").exists()
 
 
+@pytest.mark.node_fault
 def test_export_passes_a_silent_node_and_times_out_on_two(create_cluster, tmp_path):
     cluster = create_cluster(2)
     source = write_tree(tmp_path / "source", create_random_files(30, 5000, 0))
@@ -174,6 +176,7 @@ def test_empty_path_is_not_the_working_directory(cluster, published, tmp_path):
 
 
 @pytest.mark.parametrize("script", ['exec "$@"', 'trap "" INT; exec "$@"'])
+@pytest.mark.node_fault
 def test_sigterm_ends_the_export_and_its_registration(create_cluster, tmp_path, script):
     cluster = create_cluster(2)
     version = cluster.publish_files({"file": bytes(5000)})
@@ -186,6 +189,7 @@ def test_sigterm_ends_the_export_and_its_registration(create_cluster, tmp_path, 
     cluster.run_pinch("delete", version.label)
 
 
+@pytest.mark.node_fault
 def test_cancelled_fetch_starts_no_more_tasks(create_cluster):
     """A task that starts while the event loop shuts down is never run, and asyncio prints a warning."""
     cluster = create_cluster(2)

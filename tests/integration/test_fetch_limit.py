@@ -92,6 +92,7 @@ def test_suspension_of_the_launcher_alone_does_not_count_towards_a_stall(cluster
     assert analysis.finish().stdout == f"{4 << 20}\n"
 
 
+@pytest.mark.node_fault
 def test_repeat_is_refused_after_a_slow_upload_of_the_trace(create_cluster, tmp_path, monkeypatch):
     cluster = create_cluster()
     version = cluster.publish_files({"data.bin": create_random_bytes(4 * MIB, 1)})

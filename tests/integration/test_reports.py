@@ -138,6 +138,7 @@ def test_doctor_warns_of_a_token_that_expires_soon(cluster, tmp_path):
         assert all(problem.startswith("warning") and "expires" in problem for problem in problems.values())
 
 
+@pytest.mark.node_fault
 def test_doctor_tells_a_bad_token_from_an_unreachable_node(create_cluster, tmp_path):
     cluster = create_cluster()
     assert "grants no dataset 'absent'" in get_problems(cluster.run_pinch, "absent")["Token"]

@@ -125,6 +125,7 @@ def test_tokens_without_an_id_work_until_revoked_by_file_or_user(cluster, tmp_pa
     assert get_admission_statuses(cluster, create_config(cluster, "cai").token) == {200}
 
 
+@pytest.mark.node_fault
 def test_paused_replica_and_restarted_node_miss_no_revocation_and_other_runs_survive_an_outage(cluster):
     config = create_config(cluster, "eve")
     revoked_run, other_run = Run(config, "study"), Run(cluster.config, "study")
@@ -193,6 +194,7 @@ def test_user_revocation_covers_node_tokens_except_a_storage_nodes_own(cluster):
     assert get_status(settings["token"]) == get_status(create_config(cluster, "grace", "node").token) == 200
 
 
+@pytest.mark.node_fault
 def test_revoked_job_exits_while_a_replica_is_down(create_cluster, tmp_path):
     cluster = create_cluster(2)
     label = cluster.publish_files({"data": bytes(range(256)) * 100}, "study").label

@@ -20,6 +20,8 @@ from tests.support.trees import create_random_files, write_tree
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, call_metadata, send_request
 
+pytestmark = pytest.mark.node_fault
+
 REPLICAS = ("metadata-0", "metadata-1", "metadata-2")
 FILES = create_random_files(40, 5000, 0)
 NODE_NAMES = (f"store-{index}" for index in itertools.count())

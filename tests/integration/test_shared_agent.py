@@ -259,6 +259,7 @@ def test_script_gets_the_only_lane_while_the_agent_of_the_previous_script_exits(
         agent.run_command("stop", "--force", check=False)
 
 
+@pytest.mark.node_fault
 def test_session_continues_after_ctrl_c_during_a_stall(create_cluster, tmp_path):
     cluster = create_cluster(2)
     version = cluster.publish_files({"data.bin": CONTENT})

@@ -3,6 +3,7 @@
 import shutil
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from pinch.model.protocol import MAX_TRACE_SEGMENT_BYTES, TraceQuery, TraceSummary, TraceUpload
@@ -32,6 +33,7 @@ def wait_for_trace(run, summary, segments):
         wait_until(has_trace, f"the trace on {address}")
 
 
+@pytest.mark.node_fault
 def test_traces_are_copied_between_replicas_and_may_be_deleted(create_cluster):
     cluster = create_cluster(2, embedded_metadata=False)
     version = cluster.publish_files({"a": b"a"})

@@ -193,6 +193,7 @@ def test_verify_compares_a_directory_by_content(cluster, tmp_path):
     assert run_json(cluster, "verify", f"{label}/a", tmp_path / "a")[1]["counts"]["modified"] == 1
 
 
+@pytest.mark.node_fault
 def test_verify_finds_and_repairs_bad_replicas(create_cluster):
     cluster = create_cluster(3)
     files = create_random_files(20, 5000, 0)

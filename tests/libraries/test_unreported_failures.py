@@ -245,6 +245,7 @@ def test_script_under_ipython_is_no_console(cluster, label, tmp_path, kind):
 
 
 @pytest.mark.parametrize("function_name", ["open", "resolve"])
+@pytest.mark.node_fault
 def test_unreachable_cluster_ends_the_script(create_cluster, tmp_path, function_name):
     cluster = create_cluster(2)
     label = cluster.publish_files({"data.bin": CONTENT}).label
@@ -272,6 +273,7 @@ def test_invalid_failure_mode_is_refused(cluster, label, tmp_path):
 
 
 @pytest.mark.parametrize("service", SERVICE_BODIES)
+@pytest.mark.node_fault
 def test_service_waits_through_an_outage_and_returns_the_right_bytes(create_cluster, start_script, service):
     """First no metadata replica answers, and then no storage node. `stall_timeout` does not apply."""
     cluster = create_cluster(2)
