@@ -3,6 +3,7 @@
 import json
 import os
 import shlex
+import subprocess
 
 import pytest
 
@@ -93,6 +94,24 @@ def test_results_of_a_killed_run_are_kept_and_not_saved(cluster, version, tmp_pa
 def test_run_whose_results_cannot_be_recorded_exits_with_74(cluster, version, tmp_path):
     result = run_shell(cluster, version, tmp_path / "results", "put 1 a; mkdir .pinch-results.json.new", True)
     assert result.returncode == 74 and "cannot record the results" in result.stderr
+
+
+def test_read_only_results_are_recorded_and_an_unreadable_file_is_named(cluster, version, tmp_path):
+    directory, name = tmp_path / "results", create_dataset_name()
+    prefix = ["setpriv", "--bounding-set=-fowner,-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+
+    def run_as_user(*arguments):
+        command = [*prefix, *PINCH_COMMAND, *arguments]
+        return subprocess.run(command, env=cluster.environment, capture_output=True, text=True)
+
+    script = "cd $PINCH_RESULTS; echo 1 | tee a secret; chmod 0 secret; chmod 555 ."
+    result = run_as_user("run", version.label, "--results-directory", directory, "--", "sh", "-ec", script)
+    assert result.returncode == 0, result.stderr
+    assert directory.stat().st_mode & 0o777 == 0o555
+    result = run_as_user("save", directory, name, "--into", "new")
+    assert result.returncode == 2 and "secret: it is a special file, or was unreadable" in result.stderr
+    assert run_as_user("save", directory, name, "--into", "new", "--exclude", "secret").returncode == 0
+    assert cluster.read_files(name) == {"new/a": b"1\n"}
 
 
 def test_publish_leaves_out_the_record(cluster, version, tmp_path):

@@ -246,6 +246,15 @@ def test_failed_run_is_saved_only_once_it_is_adopted(cluster, version, tmp_path,
     assert "exit 3" in cluster.list_versions(name)[0].provenance.command
 
 
+def test_rejected_writes_are_saved_after_the_printed_adoption(cluster, version, tmp_path):
+    name, directory = version.dataset_name, tmp_path / "output"
+    run_shell(cluster, version, directory, "put 1 result; exit 69")
+    message = assert_refused(cluster, "its run has failed or was killed", directory, name, "result")
+    cluster.run_pinch(*shlex.split(message.split("`")[1])[1:])
+    cluster.run_pinch("save", directory, name, "result")
+    assert cluster.read_files(name) == FILES | {"result": b"1\n"}
+
+
 def test_only_the_last_writer_of_an_output_directory_is_saved(cluster, version, tmp_path):
     name, directory, first_report = version.dataset_name, tmp_path / "output", tmp_path / "first.json"
     run_successfully(cluster, version, directory, "put complete result")

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import glob
 import os
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -20,7 +21,7 @@ from pinch.worker.outputs.record import (
     load_record,
 )
 from pinch.worker.outputs.results import decode_report_path, lock_descriptor
-from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
+from pinch.worker.outputs.snapshot import FAILED_NAME, STATE_DIRECTORY_NAME, has_unfinished_writes
 from pinch.worker.outputs.state import State, check_complete, format_adopt_command, load_state
 from pinch.worker.reports.history import RecordedRun, find_run
 
@@ -91,6 +92,14 @@ def _load_directory(path: str, report: RecordedRun | None, accepts_unrecorded: b
     record = load_record(path, OUTPUT_RECORD_NAME if state else RESULTS_RECORD_NAME)
     if record and (state is None or state.writer_run_id == record.run.run_id):
         run, files = record.run, iter(record.files)
+    elif state is None and (
+        names := glob.glob(f"{FAILED_NAME}-*", root_dir=f"{path}/{STATE_DIRECTORY_NAME}")
+    ):
+        command = format_adopt_command(f"{path}/{STATE_DIRECTORY_NAME}/{max(names)}")
+        raise UsageError(
+            f"cannot save {path}: its run has failed or was killed, and its writes were moved aside. "
+            f"Run the analysis again. If they are right, `{command}` accepts them"
+        )
     elif state is None:
         raise UsageError(
             f"cannot save {path}: no run has ended with it as its results directory or output directory. "

@@ -143,6 +143,9 @@ def _hash_zero_chunk() -> bytes:
 def write_record(directory: str, record_name: str, run: RunSummary) -> None:
     """Raises OSError. Nothing is synced: after a power loss, the digests show which files are incomplete."""
     path = f"{directory}/{record_name}"
+    mode = stat.S_IMODE(os.stat(parent := os.path.dirname(path)).st_mode)
+    if is_protected := not os.access(parent, os.R_OK | os.W_OK | os.X_OK):  # As after `chmod -R a-w`.
+        os.chmod(parent, mode | stat.S_IRWXU)
     try:
         with open(path + TEMPORARY_SUFFIX, "wb") as file:  # Streamed, since the launcher has little memory.
             file.write(msgspec.json.encode(Record(FORMAT_VERSION, run, [])).removesuffix(b"]}"))
@@ -154,6 +157,9 @@ def write_record(directory: str, record_name: str, run: RunSummary) -> None:
         with contextlib.suppress(OSError):
             os.unlink(path + TEMPORARY_SUFFIX)
         raise
+    finally:
+        if is_protected:
+            os.chmod(parent, mode)
 
 
 def load_record(directory: str, record_name: str) -> Record | None:
