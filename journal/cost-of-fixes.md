@@ -36,7 +36,7 @@ The further cost at 0be067d was not attributed by timing. Its candidates are 289
 
 ## At 3855921
 
-[docs/benchmarks.md](../docs/benchmarks.md#cost-of-this-releases-fixes) has the table. Each pass ran the mix in the build's own checkout, then
+`docs/benchmarks.md` at 9fa215b has the table. Each pass ran the mix in the build's own checkout, then
 `python -m benchmarks.cluster.common_commands DIRECTORY --repeats 1 --python INTERPRETER` from 3855921's checkout, because 820a07a lacks that module.
 
 The median slowdown is 1.40 times 820a07a's, against 1.56 times at 0be067d. That is no evidence of a gain: 3855921's slowdowns lie within 0be067d's range,

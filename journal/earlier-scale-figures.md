@@ -33,7 +33,7 @@ last four rows have 990 nodes and 1,490 workers.
 - In the first study, workers peaked at 138 MB, and storage nodes ended at 63 to 171 MB.
 
 [benchmarks.md](../docs/benchmarks.md) has the day's mix on real machines. [journal/control-plane.md](../journal/control-plane.md) has admission
-bursts, map changes, live traces and long traces, measured on one machine. [datasets.md](../docs/datasets.md#measured-performance) has versions
+bursts, map changes, live traces and long traces, measured on one machine. `docs/datasets.md` at 9fa215b has versions
 of 5 million chunks.
 
 ## Figures of older commits

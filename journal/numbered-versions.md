@@ -57,3 +57,5 @@ first chooses which error is raised. The second belongs to the refusal of linked
 A reader compares the number in the agent's greeting. Readers of 9fa215b compare nothing, so the number is also in the tag of `OpenVersion`: the
 agent cannot decode their first request, and fails the run with the remedy (checked with the library of 9fa215b). A separate first message would
 have let `pinch limit` of another release fail a running job.
+
+Any tester, reviewer or developer that this file credits was a model.

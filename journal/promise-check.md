@@ -749,3 +749,5 @@ status 2 if it starts on a full disk. `820a07a` does so too (tried with the empt
 **The self-test passed:** all 212 rules reported their falsification.
 
 The only later change of the source is the timeout of [F493](bugs/bug-F493-slow-receipt-read-fails-commit.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -5,7 +5,7 @@
 The predictors were developed against the day's mix, so its figures cannot show that they generalize. The
 second mix (`benchmarks/second_mix/`) was written without reading the predictors, the scheduler, or the first
 mix's analyses and dataset writers. It runs MNE, pynwb, SpikeInterface, xarray with dask, nibabel, tifffile and
-`sha256sum` by path. [benchmarks/README.md](../benchmarks/README.md#the-second-mix) lists the analyses.
+`sha256sum` by path. `benchmarks/README.md` at 9fa215b lists the analyses.
 
 ## First measurement, untuned
 

@@ -40,3 +40,5 @@ Three further runs kept every acknowledgement, and exported every version afresh
 | 80 s, held publishes | 40 | 18 and 33, 38 and 39 | 39, all in versions 20 to 32 | 0 of 67 |
 
 In each run, every version applied exactly the next change of one writer, and every printed version had its change. The records of the run that first reported a mismatch were not kept.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -29,3 +29,5 @@ request, kept for at least 7 days.
 
 **Limits.** A replica of an earlier release ignores the ID. The end of a run has no deadline, since a worker exits without
 waiting for it.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ ends with some pending waits up to 2 s for them.
 
 **Test.** `tests/faults/test_proxies.py::test_corrupt_bytes_from_a_proxy_are_reported_to_the_replicas`;
 `tests/unit/test_cluster_limits.py::test_every_corrupt_chunk_of_a_burst_is_reported`.
+
+Any tester, reviewer or developer that this file credits was a model.

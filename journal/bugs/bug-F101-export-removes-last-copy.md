@@ -11,3 +11,5 @@
 
 **Cost and limits.** The nodes read both replicas of what is removed, and a paused node delays the export by up to
 `--timeout`. An administrator who deletes and collects that version during the export is not noticed.
+
+Any tester, reviewer or developer that this file credits was a model.

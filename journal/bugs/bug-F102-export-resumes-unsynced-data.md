@@ -11,3 +11,5 @@ first, and misses a process that is killed before it sees the error.
 **Test.** `tests/integration/test_export_versions.py`: `test_resumed_data_is_written_again_after_a_failed_sync`.
 
 **Cost and limits.** Resuming writes the partial files once more.
+
+Any tester, reviewer or developer that this file credits was a model.

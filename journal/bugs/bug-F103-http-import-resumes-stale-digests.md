@@ -16,3 +16,5 @@ dataset lacks.
 (`test_interrupted_import_resumes_if_the_server_sends_a_digest`). Elsewhere it cannot be safe. After a rewrite that keeps the size and the time,
 such as `cp -p` or `rsync --inplace -t`, nginx and Apache answer HEAD, `If-Match` and `If-Range` as before. Only the bytes of the changed range
 differ, and any range may be that one, so a client that skips a range is wrong for one of the two files.
+
+Any tester, reviewer or developer that this file credits was a model.

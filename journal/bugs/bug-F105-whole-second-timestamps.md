@@ -7,3 +7,5 @@
 **Fix.** It waits until 2.02 s have passed if that ctime has no fraction.
 
 **Test.** `tests/integration/test_publish.py`: `test_reads_wait_until_a_whole_second_timestamp_has_passed`.
+
+Any tester, reviewer or developer that this file credits was a model.

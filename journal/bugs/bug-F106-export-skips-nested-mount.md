@@ -7,3 +7,5 @@
 **Fix.** Paths on another device are synced one by one. The removal of the marker is synced too.
 
 **Test.** `tests/integration/test_export_versions.py`: `test_files_on_another_file_system_are_synced`.
+
+Any tester, reviewer or developer that this file credits was a model.

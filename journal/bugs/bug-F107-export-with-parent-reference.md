@@ -7,3 +7,5 @@
 **Fix.** The path is resolved up to its last `..` first.
 
 **Test.** `tests/integration/test_export_versions.py`: `test_path_with_a_parent_reference_replaces_the_earlier_version`.
+
+Any tester, reviewer or developer that this file credits was a model.

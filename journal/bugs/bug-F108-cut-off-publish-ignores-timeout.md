@@ -9,3 +9,5 @@ cut off never learns.
 request was rejected, since it would fail a slow link.
 
 **Test.** `tests/unit/test_uploader.py::test_publisher_that_is_cut_off_gives_up`.
+
+Any tester, reviewer or developer that this file credits was a model.

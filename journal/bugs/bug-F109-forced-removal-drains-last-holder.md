@@ -9,3 +9,5 @@ damaged one, and counted as reconciled.
 **Fix.** The same. The new owner now waits for the silent holder.
 
 **Test.** `tests/faults/test_unknown_health.py::test_forced_removal_keeps_a_silent_last_holder`.
+
+Any tester, reviewer or developer that this file credits was a model.

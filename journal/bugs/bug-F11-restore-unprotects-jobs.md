@@ -15,3 +15,5 @@ says that none is registered.
 **Test.** `test_restore_protects_a_job_that_began_after_the_backup` in `tests/faults/test_restore_faults.py`.
 
 **Cost.** `--force` is needed for those deletions. Replicas of an earlier release get [registrations instead](bug-F166-restore-into-old-replicas.md).
+
+Any tester, reviewer or developer that this file credits was a model.

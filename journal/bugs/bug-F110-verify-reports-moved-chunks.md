@@ -7,3 +7,5 @@
 **Fix.** It fetches the placement again, and asks the current holders about each problem whose group has changed.
 
 **Test.** `tests/faults/test_unknown_health.py::test_verification_follows_chunks_that_move_meanwhile`.
+
+Any tester, reviewer or developer that this file credits was a model.

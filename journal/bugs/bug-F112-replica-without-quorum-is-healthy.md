@@ -8,3 +8,5 @@ replica.
 **Fix.** It requires a quorum, as the metric does, and so does `cluster up`.
 
 **Test.** `tests/faults/test_unknown_health.py::test_replica_without_a_leader_is_not_healthy`.
+
+Any tester, reviewer or developer that this file credits was a model.

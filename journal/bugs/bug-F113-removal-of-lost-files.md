@@ -8,3 +8,5 @@
 
 **Test.** `tests/faults/test_unknown_health.py::test_append_removes_a_lost_file_whose_name_is_not_utf8` and
 `test_append_examines_more_lost_files_than_the_status_names`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@
 **Remains.** If another program fills the freed space too, the replicas wait and name the full disk. That takes a crash of all three replicas and a disk that fills twice, which is outside the guarantees, so it has no expected failure.
 
 **Test.** `test_member_with_the_newest_log_recovers_on_a_full_disk` in `tests/faults/test_store_comparison.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

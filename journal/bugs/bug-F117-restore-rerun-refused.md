@@ -10,3 +10,5 @@
 is refused, and says that a restore is complete.
 
 **Test.** `test_completed_restore_can_be_rerun_and_changes_nothing` in `tests/faults/test_restore_faults.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -27,3 +27,5 @@ version with a suspended reader and jobs continue across a restore. It therefore
 | Register each run on storage nodes too | No replica of an earlier release has done so, and their jobs last 30 days. The storage nodes would also miss the end of any run during the outage, which is [F159](bug-F159-cut-off-publisher-stays-registered.md). And admissions would need two storage nodes' synced writes, while a study start saturates those. |
 | Let `delete` succeed, and keep the chunks for 30 days | `delete` would accept a version with a reader, and `gc` would not free what no version lists. |
 | A hold of two renewal intervals | A suspended job would lose its data without `--force`. |
+
+Any tester, reviewer or developer that this file credits was a model.

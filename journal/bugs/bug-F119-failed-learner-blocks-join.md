@@ -14,3 +14,5 @@ removing a voter could leave one that acknowledges writes alone. A sponsor of an
 it, so a live learner was removed. A second round now has to confirm it (`tests/unit/test_store_member.py`).
 
 **Test.** `test_member_that_cannot_join_does_not_keep_the_third_out` in `tests/faults/test_store_faults.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

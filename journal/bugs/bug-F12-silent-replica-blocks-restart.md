@@ -12,3 +12,5 @@ failed peer has is fetched from the storage nodes, as with a dead peer.
 **Test.** `tests/faults/test_replica_restart.py`.
 
 **Cost.** A paused peer delays the restart by its timeouts: 10 s for the listing, and 3 s for each round of reports.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@
 another cluster's name. Comparing always would fail a run whose configuration file is replaced while it runs.
 
 **Test.** `test_travelling_pins.py::test_child_with_the_configuration_of_another_cluster_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** It is searched at every offset that HDF5 allows.
 
 **Test.** `test_linked_files.py`, the case with `user-block.h5`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ with 74, and the directory is marked as unfinished, since it may hold both runs'
 not available.
 
 **Cost.** Each write of the state first reads it.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ gone.
 **Fix.** Under `pinch mount`, it is synced before the rename, and then with the patches, every second.
 
 **Test.** `tests/integration/test_output_integrity.py::test_rewritten_file_survives_a_power_failure_under_a_mount`.
+
+Any tester, reviewer or developer that this file credits was a model.

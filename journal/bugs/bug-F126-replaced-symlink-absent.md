@@ -7,3 +7,5 @@ Found by the tester of clients and connectors. A process that followed it got `E
 **Fix.** The node keeps the target.
 
 **Test.** `tests/integration/test_output_integrity.py::test_replaced_symlink_stays_readable`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@ name meanwhile.
 Not opening the file was rejected: an OPEN can arrive after the unlink.
 
 **Test.** `tests/integration/test_output_integrity.py::test_directory_with_a_hidden_open_file_can_be_removed`.
+
+Any tester, reviewer or developer that this file credits was a model.

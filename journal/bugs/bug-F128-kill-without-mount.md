@@ -9,3 +9,5 @@ Found by the tester of clients and connectors. A worker went on, and wrote a wro
 **Test.** `tests/integration/test_failure_propagation.py::test_kill_of_the_launcher_ends_all_descendants`.
 
 **Cost.** Two forks at the start, and one idle process.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ derives the same manifest.
 
 **Cost and limits.** If that cache is lost and another version has followed, the repeat of a command that was killed after
 its commit is refused (F461).
+
+Any tester, reviewer or developer that this file credits was a model.

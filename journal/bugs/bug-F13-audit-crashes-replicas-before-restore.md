@@ -11,3 +11,5 @@ exception](bug-F6-deep-manifest.md).
 
 **Test.** `tests/unit/test_audit_logic.py::test_audit_of_a_catalog_without_a_placement_has_no_result`.
 It fails when the audit's check of the placement is removed.
+
+Any tester, reviewer or developer that this file credits was a model.

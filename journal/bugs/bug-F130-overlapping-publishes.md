@@ -8,3 +8,5 @@ which it then repeated.
 **Fix.** A publish reserves its ID with an abstract socket, and takes the next in a fixed sequence while that is in use.
 
 **Test.** `tests/faults/test_late_requests.py::test_end_of_an_overlapping_publish_spares_the_other_one`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@ Found by the tester of clients and connectors. After a power cut, the next mount
 **Fix.** Writable opens use the page cache ([F54](bug-F54-mapping-overwrites-write.md)), where it does.
 
 **Test.** `tests/integration/test_output_integrity.py::test_synchronous_write_is_recorded_before_it_returns`.
+
+Any tester, reviewer or developer that this file credits was a model.

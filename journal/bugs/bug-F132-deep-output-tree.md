@@ -7,3 +7,5 @@ Found by the tester of clients and connectors. 600 nested directories gave a `Re
 **Fix.** A mount raises the recursion limit above what `PATH_MAX` permits.
 
 **Test.** `tests/integration/test_output_integrity.py::test_deep_directory_is_continued`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** With `--host` and a `PINCH_CONFIG` that has another CA, it enrolls again, under its name and port. Another cluster's configuration is refused before anything is written.
 
 **Test.** `integration/test_node_provisioning.py::test_cache_node_enrolls_again_after_a_rotation`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 No batch system was run.
 
 **Test.** `integration/test_shared_agent.py::test_tasks_of_an_array_job_have_separate_agents`, and the script `array_tasks_share_agent`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 A frozen cgroup does not show in the process's state, so that still counts if the agent is outside it.
 
 **Test.** `integration/test_fetch_limit.py::test_suspension_of_the_launcher_alone_does_not_count_towards_a_stall`, and the script `worker_ctrl_z_counts_towards_stall_timeout`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 so no more of them accumulate. Its late write is harmless, since every load is verified.
 
 **Test.** `integration/test_scratch_faults.py::test_runs_of_a_shared_agent_return_their_shares_while_its_disk_hangs`, and the script `worker_hung_scratch_disk_exhausts_shared_agent`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** The agent closes standard error before it exits. Fetch processes, which are killed, write to a pipe of the agent's instead.
 
 **Test.** `integration/test_scratch_faults.py::test_run_ends_while_its_scratch_disk_hangs` now reads both pipes first, and the script `worker_hung_scratch_disk_keeps_pipe_open`.
+
+Any tester, reviewer or developer that this file credits was a model.

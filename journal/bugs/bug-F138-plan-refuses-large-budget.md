@@ -7,3 +7,5 @@
 **Fix.** It only divides the budget. The same refusal had also lost its advice on `PINCH_CACHE_DIR`, which `pinch doctor` prints.
 
 **Test.** `integration/test_reports.py` plans with 9,000 TiB, and the script `worker_plan_refuses_budget_of_larger_worker`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `unit/test_prefetch_waste.py::test_repeated_sparse_passes_stream_through_the_file_only_once`, and the script `worker_sorted_batches_cause_fetch_storm`.
 
 **Cost.** Later sparse passes miss. As the bitmap fills, after some hundred thousand chunks, first passes do too.
+
+Any tester, reviewer or developer that this file credits was a model.

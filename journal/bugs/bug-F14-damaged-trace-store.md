@@ -11,3 +11,5 @@ errors discarded it, and other exceptions ended the process.
 the request. Retention also fails, instead of looping, if an index lists an absent row.
 
 **Test.** `test_database_with_damaged_rows_is_discarded` in `tests/unit/test_trace_store.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

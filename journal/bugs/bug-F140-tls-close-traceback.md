@@ -11,3 +11,5 @@ healthy cluster should log no error, and the tests fail on any traceback.
 
 **Test.** `tests/unit/test_loop_exceptions.py` passes the logged context to the handler.
 Its second test reports that context to a node's own event loop, and fails when the loop lacks the handler. No test provokes uvloop itself.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** Only a readable configuration that names one of the node's replicas can mean new keys.
 
 **Test.** The last start in `integration/test_node_provisioning.py::test_cache_node_enrolls_again_after_a_rotation`.
+
+Any tester, reviewer or developer that this file credits was a model.

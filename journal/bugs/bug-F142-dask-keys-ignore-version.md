@@ -26,3 +26,5 @@ that was published on the scheduler stays usable.
 
 **Test.** `test_dask_clients.py`: `test_client_that_never_imports_pinch_gets_no_result_of_another_version` and
 `test_client_without_a_pin_shares_only_results_that_resolved_no_name`. F205 has what remains for a client without `pinch`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -16,3 +16,5 @@ text is no longer pinned by an unrelated pickle (K11).
 **Test.** `test_travelling_pins.py::test_saved_pickle_pins_no_other_dataset`.
 `test_pickles_that_were_never_read_keep_the_version` had asserted the bug, and now reads the other dataset through the unpickled
 file system.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** It is skipped only for the same absolute path.
 
 **Test.** `test_travelling_pins.py::test_relative_configuration_path_is_resolved_in_each_process`.
+
+Any tester, reviewer or developer that this file credits was a model.

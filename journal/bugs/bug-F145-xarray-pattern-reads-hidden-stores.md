@@ -9,3 +9,5 @@
 **Fix.** `glob` follows both rules for that caller.
 
 **Test.** `test_urls.py::test_listings_equal_those_of_the_local_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 marker. Now a withdrawal clears the marker, and sets it again for each failure that is still open in the record.
 
 **Test.** `test_unreported_failures.py::test_closing_all_descriptors_*`.
+
+Any tester, reviewer or developer that this file credits was a model.

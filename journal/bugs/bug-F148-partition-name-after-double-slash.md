@@ -9,3 +9,5 @@
 **Fix.** For pyarrow, `find` keeps the trailing slashes.
 
 **Test.** `test_urls.py::test_listings_equal_those_of_the_local_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ has since removed the limit.
 
 **Cost.** An append reads every chunk file of such a dataset from the disk. That was not measured on a rotating disk, where each
 costs a seek.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ publishes failed.
 **Fix.** A node that holds no group and has never reported its machine does not count.
 
 **Test.** `tests/unit/test_cluster_limits.py::test_nodes_that_have_never_run_do_not_stop_a_repair`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ move, and its disk may return.
 
 **Test.** `tests/faults/test_unknown_health.py::test_check_finds_symlinks_whose_targets_have_disappeared` and
 `test_append_repairs_one_damaged_replica_and_refuses_two`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ whose socket it can bind. It also prefers an ID with recorded commit attempts, s
 **Test.** `tests/faults/test_late_requests.py::test_rerun_completes_a_killed_publish_that_overlapped_another`.
 
 **Cost.** An optional field in the registration, and up to 1,024 lookups in the local digest cache for each publish.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ a `chmod -R` on a slow disk, `up` failed after 3 minutes.
 **Test.** `tests/faults/test_unknown_health.py::test_start_succeeds_during_a_long_audit`.
 
 **Cost.** A node that restarts still hashes the interrupted dataset from its start. That delays only `status --check` and appends.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 different machines where the cluster has several, have hashed their replicas.
 
 **Test.** `tests/faults/test_unknown_health.py::test_verification_during_a_drain_reports_only_chunks_that_lack_2_replicas`.
+
+Any tester, reviewer or developer that this file credits was a model.

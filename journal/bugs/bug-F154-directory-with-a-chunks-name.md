@@ -10,3 +10,5 @@ it stays.
 
 **Test.** `tests/faults/test_unknown_health.py::test_directory_with_a_chunks_name_is_kept_and_fails_no_disk` and
 `test_append_repairs_one_damaged_replica_and_refuses_two`.
+
+Any tester, reviewer or developer that this file credits was a model.

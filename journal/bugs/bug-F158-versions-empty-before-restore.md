@@ -8,3 +8,5 @@
 the replicas cannot tell which is due.
 
 **Test.** `tests/faults/test_unknown_health.py::test_catalog_that_awaits_its_restore_is_not_listed_as_empty`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -30,3 +30,5 @@ moment, whose version `delete` must refuse, so no rule of theirs can release it.
 It errs on the safe side, and `--force` overrides it.
 
 **Expected failure.** `tests/faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ placement groups await repair".
 **Test.** `tests/unit/test_cluster_limits.py::test_append_asks_another_replica_than_one_that_is_cut_off`.
 
 **A cut between two storage nodes**, one of which restarts, is [F302](bug-F302-cut-storage-link-blocks-appends.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ outcome](bug-F1-late-requests.md) added two keys.
 
 **Measured.** With 50,000 versions of one manifest on three replicas, in one run on 32 shared cores at a load average of about 75,
 the restore took 8.8 s, an append 9.0 s, `gc` 6.3 s, `run` 4.4 s and `versions` 3.2 s. None timed out.
+
+Any tester, reviewer or developer that this file credits was a model.

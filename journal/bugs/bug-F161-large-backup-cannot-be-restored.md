@@ -28,3 +28,5 @@ Revoking some of the tokens by ID first, as the README advises, did not help: th
 
 The IDs were committed in batches of 4,000 before the transaction that has the request's outcome (8 lines). **It works, but was not landed.** With `pytest --runxfail`, the expected failure passed.
 A revocation is then no longer atomic, and the limit only moves: the outcome lists every ID in a transaction of at most 1 MiB. Beyond about 50,000 tokens, by calculation, a request would be refused after most of it had taken effect.
+
+Any tester, reviewer or developer that this file credits was a model.

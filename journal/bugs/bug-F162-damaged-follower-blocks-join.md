@@ -10,3 +10,5 @@
 record.
 
 **Test.** `test_member_joins_while_its_first_peer_has_a_corrupt_record` in `tests/faults/test_store_comparison.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -15,3 +15,5 @@ leader. All three then compare their logs, as after a crash, so the rules of the
 
 **Cost.** Such a restart interrupts new runs and publishes for those 20 s, and the recovery. An etcd process that SIGKILL cannot end, as in
 a hung system call, still blocks it until its replica is stopped.
+
+Any tester, reviewer or developer that this file credits was a model.

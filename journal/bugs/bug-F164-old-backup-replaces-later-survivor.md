@@ -18,3 +18,5 @@ The refusal has to stay. A tag record has no time, and such a backup no revision
 end, and a tag that was deleted before the backup, while the disk's replica was down, leave the same backup and the same records on the disk.
 The right source is the disk in one history and the backup in the other, so any choice silently undoes a change in one of them. The operator
 knows when the replica stopped. `test_later_backup_without_a_revision_is_restored_if_only_tags_differ` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

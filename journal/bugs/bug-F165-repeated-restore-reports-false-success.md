@@ -10,3 +10,5 @@
 
 **Test.** `test_completed_restore_can_be_rerun_and_changes_nothing` in `tests/faults/test_restore_faults.py`. It used to assert the same
 output for both runs.
+
+Any tester, reviewer or developer that this file credits was a model.

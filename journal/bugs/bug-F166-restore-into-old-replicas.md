@@ -12,3 +12,5 @@ Every release honors it, and lets it expire after the 30 days of the hold.
 
 **Test.** `test_restore_keeps_the_registrations_for_a_replica_of_an_earlier_release` in `tests/faults/test_restore_faults.py`. F11's script
 also holds with replicas of 820a07a, and failed with them before.
+
+Any tester, reviewer or developer that this file credits was a model.

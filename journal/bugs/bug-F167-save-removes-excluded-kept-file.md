@@ -10,3 +10,5 @@ rest of the directory goes.
 
 **Test.** `test_save_model.py`: `test_advised_exclusion_keeps_the_file_and_saves_the_rest`, and generated operations that are
 compared with a local directory while each advised exclusion is followed.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@ advice, and refused `--exclude`.
 message has all the steps.
 
 **Test.** `test_save_model.py`: `test_advised_copy_completes_a_rename`.
+
+Any tester, reviewer or developer that this file credits was a model.

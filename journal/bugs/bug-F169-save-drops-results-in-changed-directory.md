@@ -8,3 +8,5 @@ advised an exclusion that saved nothing.
 **Fix.** The derivation sets the mode. The root's mode has no record, and stays.
 
 **Test.** `test_save_model.py`: `test_directory_with_a_changed_mode_is_saved_with_its_results`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@
 **Fix.** It registers again under the same ID. If the version is not listed either, it continues while its chunks exist, as a run does.
 
 **Test.** `test_export_continues_after_a_restore` in `tests/faults/test_restore_faults.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ directory of its own version. Tasks with their own partitions still merge. Tasks
 and a rerun with only other partitions is still merged.
 
 **Test.** `test_save.py`: `test_parts_with_random_names_are_not_added_to_an_earlier_results`.
+
+Any tester, reviewer or developer that this file credits was a model.

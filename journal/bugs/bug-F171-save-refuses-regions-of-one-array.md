@@ -11,3 +11,5 @@ the other. It is merged again, as in the releases.
 
 **Test.** `test_save.py`: `test_tasks_save_their_own_regions_of_one_array`. The rest is an expected failure,
 `test_rerun_is_not_merged_with_the_earlier_result`.
+
+Any tester, reviewer or developer that this file credits was a model.

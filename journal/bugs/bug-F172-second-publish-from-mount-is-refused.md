@@ -9,3 +9,5 @@ identify a mount, since the next one may reuse it, so the key is the inode of it
 the cache, the publish is still refused.
 
 **Test.** `test_save.py`: `test_mount_may_replace_only_the_changes_that_it_has_published`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ array.
 **Fix.** The origin is checked and recorded. Later exports need a choice while such paths exist.
 
 **Test.** `test_export_versions.py`: `test_keep_extra_does_not_make_another_datasets_files_the_users`.
+
+Any tester, reviewer or developer that this file credits was a model.

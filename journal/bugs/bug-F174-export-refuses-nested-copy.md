@@ -9,3 +9,5 @@ of the outer dataset.
 marks. It costs one `getxattr` for each existing directory.
 
 **Test.** `test_export_versions.py`: `test_outer_export_matters_only_if_it_has_the_inner_directory`.
+
+Any tester, reviewer or developer that this file credits was a model.

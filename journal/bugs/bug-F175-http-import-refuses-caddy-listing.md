@@ -7,3 +7,5 @@
 **Fix.** A heading that spells the directory's path is a listing's. Checked against a real Caddy.
 
 **Test.** `test_import_sources.py`: `test_listing_whose_heading_splits_the_path_into_links_is_imported`.
+
+Any tester, reviewer or developer that this file credits was a model.

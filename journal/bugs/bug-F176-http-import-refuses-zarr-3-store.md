@@ -22,3 +22,5 @@ server's responses for those two directories are equal, so the refusal stays.
 
 A one-dimensional Zarr 2 array without a compressor, of which only the chunks `101` and `102` are written, can have any bytes in them. If the server forbids `.zarray`, its listing, its files and its status 403 equal
 those of a directory with two ordinary files. Importing both loses the array's metadata, and refusing both loses nothing. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

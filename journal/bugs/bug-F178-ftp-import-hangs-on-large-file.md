@@ -9,3 +9,5 @@ returned.
 login for each chunk. Checked against rclone.
 
 **Test.** `test_import_sources.py`: `test_ftp_server_without_abor_serves_a_file_of_several_chunks`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** Such a prefix is an empty directory once a request of our own confirms that. Checked against rclone.
 
 **Test.** `test_import_sources.py`: `test_prefix_without_keys_is_an_empty_directory`.
+
+Any tester, reviewer or developer that this file credits was a model.

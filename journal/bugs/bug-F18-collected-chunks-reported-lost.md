@@ -8,3 +8,5 @@
 changed meanwhile.
 
 **Test.** `tests/unit/test_audit_logic.py::test_version_that_is_deleted_during_an_audit_is_not_damaged`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ cancelled the wait.
 **Fix.** The scan keeps the newest whole-second ctime.
 
 **Test.** `test_publish.py`: `test_reads_wait_until_a_whole_second_timestamp_has_passed`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ Dropping the notice instead would lose the location of the output.
 **Test.** `unit/test_hang_detector.py::test_blocked_write_to_standard_error_is_no_hang`, and the script `worker_paused_pager_rejects_results`.
 
 **Cost.** A deadlock is detected only once standard error is writable again. The launcher could not have printed its summary before that.
+
+Any tester, reviewer or developer that this file credits was a model.

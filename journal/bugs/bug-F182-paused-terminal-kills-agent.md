@@ -7,3 +7,5 @@
 **Fix.** That of [F181](bug-F181-paused-pager-rejects-results.md). The run continues when the terminal does.
 
 **Test.** `unit/test_hang_detector.py::test_blocked_write_to_standard_error_is_no_hang`, and the script `worker_paused_terminal_kills_agent`.
+
+Any tester, reviewer or developer that this file credits was a model.

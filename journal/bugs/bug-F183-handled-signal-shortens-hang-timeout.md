@@ -12,3 +12,5 @@ file lock. That now includes the agent. Since a kernel may hide `wchan`, a mount
 **Test.** `unit/test_hang_detector.py`, and the script `worker_handled_interrupt_shortens_hang_timeout`.
 
 **Cost.** A deadlocked mount server ends 100 s after a signal instead of 10. A run whose output directory hangs waits for it, as any program would; SIGKILL ends the launcher.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ The first dataset's limit is kept even with a count of 0. If the launcher is kil
 **Test.** `integration/test_continued_fetch_count.py::test_background_reader_has_the_limit_of_its_run`, and the script `worker_background_reader_of_second_dataset_stalls` in both modes.
 
 **Cost.** Up to two messages for each `--with` dataset.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -26,3 +26,5 @@ with `SLURM_MEM_PER_NODE=256` fetched up to half as much again, nearly the whole
 Lookahead, the plan and the reader each need a path's page at another time, and the cache holds a fraction of the pages, so avoided misses cost refetches. A storm is a fault, and a miss only costs time.
 
 **Test.** `unit/test_session_pages.py::test_lookahead_gets_an_evicted_page_that_a_guess_does_not` is an expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 and ended earlier. After a failed one the save is still refused: that release also records a run that only reads as a writer.
 
 **Test.** `test_save.py`: `test_output_that_an_earlier_release_has_continued_is_saved`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ during that handle's listing.
 
 **Cost.** Two more requests for each listing in a run, and no cache for concurrent listings of one directory. A process that
 lists a run's mount now counts as its reader, as under `pinch mount`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -75,3 +75,5 @@ Both were built for the killed server of a temporary path, and made its expected
 | --- | --- |
 | A run fails if the server of any temporary path of its version was killed | The kill of one of three tasks gave all three status 69, although none had followed a stored path |
 | Each server copies the connection of every other with `pidfd_getfd`. After a kill, it turns the path into a symlink, and answers the blocked requests with `ESTALE` | A reader that polled the path still missed its file, with status 0, in 3 of 12 kills (12 to 843 of 3,000 calls). While a holder was suspended, the killed run hung instead of exiting with 69. Yama refuses the call without root |
+
+Any tester, reviewer or developer that this file credits was a model.

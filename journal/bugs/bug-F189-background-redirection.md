@@ -12,3 +12,5 @@ change counts until its end. The last check and the closing share the overlay's 
 
 A process that has used over 50 ms of CPU, or sleeps, before it opens its file cannot be told from a daemon
 that only reads. It is a late writer, which [F55](bug-F55-background-writer-cut-off.md) covers.
+
+Any tester, reviewer or developer that this file credits was a model.

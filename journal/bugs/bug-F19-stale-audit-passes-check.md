@@ -12,3 +12,5 @@ members or groups has unchanged datasets listed again, four at a time.
 **Test.** `tests/unit/test_audit_logic.py::test_unfinished_or_failed_audit_is_no_result`.
 
 **Cost.** `--check` takes as long as an audit.
+
+Any tester, reviewer or developer that this file credits was a model.

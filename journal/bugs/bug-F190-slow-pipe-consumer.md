@@ -9,3 +9,5 @@ exited with 0.
 locked until it exits. The first fix failed the run instead, which caused [F211](bug-F211-busy-pipe-consumer-rejects-results.md).
 
 **Test.** `tests/integration/test_late_writes.py::test_pipe_consumer_that_is_still_computing_keeps_the_output_directory`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -28,3 +28,5 @@ A finite soft value of either is kept.
 
 The launcher refused to start if all three hard limits were finite. Under `prlimit --locks=1000 --rttime=200000 --rss=1000000000`, a run of an empty script then exited with 75
 instead of 0. A user cannot raise a hard limit, so every run on such a machine would be refused.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ either.
 **Fix.** The removal of a snapshot makes its directories writable. A rollback adds the permission for the rename only.
 
 **Test.** `tests/integration/test_output_integrity.py::test_protected_subdirectory_fails_no_later_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -27,3 +27,5 @@ But `tail` on one run's log then gave an unrelated concurrent run status 69.
 
 A worker that reads `PATH/new` for the path's run, which is right, sends the same requests from the same process as one that reads it for a concurrent run. Any rule either serves both or fails the
 concurrent run in both. Requiring that run to have the same name does not separate them, since the tasks of an array write the same names.
+
+Any tester, reviewer or developer that this file credits was a model.

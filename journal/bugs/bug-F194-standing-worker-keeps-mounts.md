@@ -12,3 +12,5 @@ tree walk missed files meanwhile ([F307](bug-F307-takeover-hides-files.md)), and
 works for the new run. The memory is the smaller harm.
 
 **Test.** `tests/faults/test_mount_limits.py::test_standing_worker_keeps_at_most_one_mount`, an expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ run exited with 74.
 **Fix.** It answers them during that wait.
 
 **Test.** `tests/integration/test_output_integrity.py::test_late_nested_command_finishes_its_file`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ file removed the whole state.
 **Fix.** A restored time that the mount has not replaced counts too.
 
 **Test.** `tests/integration/test_output_integrity.py::test_temporary_file_keeps_an_earlier_directory_time`.
+
+Any tester, reviewer or developer that this file credits was a model.

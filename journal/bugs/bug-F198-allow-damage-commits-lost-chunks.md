@@ -26,3 +26,5 @@ No fix is left to try: the command either prints a version that has a lost chunk
 
 **Cost and limits.** A damaged dataset takes no append until then. The check is the publisher's, so an earlier release's can still skip it.
 The append benchmark's synthetic base now repeats one stored chunk.
+
+Any tester, reviewer or developer that this file credits was a model.

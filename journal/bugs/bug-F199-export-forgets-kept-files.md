@@ -11,3 +11,5 @@ files were not kept: a list of numbers might not fit an extended attribute. Earl
 records lack it.
 
 **Test.** `test_export_versions.py`: `test_kept_file_of_a_version_that_is_deleted_later_needs_a_choice`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -52,3 +52,5 @@ With 50,000 records of 300 bytes, and both builds running at once on 32 cores at
 **Other checks.** In 60 recoveries with random damage to one member's database or log, all three members ended with every acknowledged write, and none
 waited; 12 set a copy aside. Clusters of 585ef15 and of 820a07a kept every version through five power cuts and four clean restarts with old and new
 replicas mixed. Eight of the comparison tests also ran, and pass, with etcd 3.4.16. [cluster-leads.md](../cluster-leads.md#from-etcd-34-to-35) has the trials of 3.5.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@ had caused it.
 **Fix.** A finished export removes the records in its directories, if its own record is saved and has no unknown origin.
 
 **Test.** `test_export_versions.py`: `test_outer_export_supersedes_the_inner_record`.
+
+Any tester, reviewer or developer that this file credits was a model.

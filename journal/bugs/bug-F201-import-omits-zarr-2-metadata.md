@@ -9,3 +9,5 @@
 still hides them.
 
 **Test.** `test_import_sources.py`: `test_hidden_zarr_2_metadata_beside_zarr_json_is_imported`.
+
+Any tester, reviewer or developer that this file credits was a model.

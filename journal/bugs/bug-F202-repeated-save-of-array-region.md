@@ -12,3 +12,5 @@ So a task that is run again after its save is still refused.
 **Test.** `test_save.py`: `test_save_of_an_array_region_can_be_repeated`.
 
 [F216](bug-F216-continued-output-directory-is-refused.md) replaced the times with the dataset's history.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ conflict.
 **Test.** `test_save.py`: `test_partition_is_replaced_by_only_one_of_two_runs`.
 
 [F215](bug-F215-two-saves-replace-one-part.md) replaced this rule with one for any format.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ but the first were refused. The fix of F170 had caused it.
 still taken for a part, and parts with a custom prefix in a plain directory are merged like any other files.
 
 **Test.** `test_save.py`: `test_uuid_after_a_custom_prefix_is_a_part_only_in_a_table`.
+
+Any tester, reviewer or developer that this file credits was a model.

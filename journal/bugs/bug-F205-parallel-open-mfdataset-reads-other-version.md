@@ -31,3 +31,5 @@ both held `client.submit(abs, -5)`, the second was refused, which works without 
 ## Proof
 
 Without code of Pinch in the client, its messages are the same in the workers' own run and in another, and the first must be answered. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -15,3 +15,5 @@ only for `distributed`. The fix of F212 covers every task system.
 notebook or in a script without sockets.
 
 **Test.** `test_forwarded_pickles.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

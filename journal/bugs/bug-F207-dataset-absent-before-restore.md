@@ -15,3 +15,5 @@ Clients retry, so a command continues if the restore ends in time. A catalog wit
 **Test.** `test_dataset_is_not_reported_absent_before_the_restore` in `tests/faults/test_awaited_restore.py`.
 
 **Cost.** In a new cluster without storage nodes, a command that names a dataset retries for 20 to 30 s before it prints the remedy.
+
+Any tester, reviewer or developer that this file credits was a model.

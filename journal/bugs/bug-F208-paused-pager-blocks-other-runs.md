@@ -7,3 +7,5 @@
 **Fix.** The launcher releases its paths before it prints the summary.
 
 **Test.** `faults/test_scripts.py`, `paused_pager_blocks_other_runs`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ goes on after 3 s without a server.
 `test_new_run_finds_a_stored_path_beside_a_run_without_a_server` and `test_new_run_starts_beside_a_namespace_without_a_server`.
 
 **Cost.** See F188.
+
+Any tester, reviewer or developer that this file credits was a model.

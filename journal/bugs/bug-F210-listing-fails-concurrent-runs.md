@@ -25,3 +25,5 @@ read the other run's change, and the run exited with 0. That trades a refusal fo
 
 A worker that only lists or calls `stat` sends the requests of `du` and `ls -l`: LOOKUP, GETATTR, OPENDIR and READDIRPLUS, from a process outside any run. Counting them is this bug again.
 The test for a socket, above, would not separate them either, since a worker may have none.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ server keeps the output directory's lock: `save` and the next run refuse it inst
 threshold of 50 ms of CPU on a busy machine. Its status no longer depends on that threshold.
 
 **Cost.** The run still waits 10 s for such a consumer.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -20,3 +20,5 @@ needs the cluster. At 820a07a, loading did the same.
 
 **Test.** `test_forwarded_pickles.py`: `test_all_processes_keep_the_version_that_a_dask_worker_has_read`,
 `test_forwarded_fsspec_object_pins_only_its_own_dataset` and `test_dask_worker_refuses_a_dataset_that_the_forwarding_run_has_not_pinned`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** That of F212, which inspects no stack.
 
 **Test.** `test_forwarded_pickles.py::test_all_processes_keep_the_version_that_a_dask_worker_has_read`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ before it resolves a bare name. That needs no agent, and covers a pool that star
 script that has no agent yet is a run of its own, as before.
 
 **Test.** `test_forwarded_pickles.py::test_unread_handle_pins_the_bare_name_*`.
+
+Any tester, reviewer or developer that this file credits was a model.

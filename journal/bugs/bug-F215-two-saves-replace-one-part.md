@@ -20,3 +20,5 @@ results beside it must exclude that file, as the message says. Files that a run 
 a replacement.
 
 Revised by [F285](bug-F285-continued-save-conflicts-with-itself.md) and [F286](bug-F286-tasks-that-remove-one-file.md).
+
+Any tester, reviewer or developer that this file credits was a model.

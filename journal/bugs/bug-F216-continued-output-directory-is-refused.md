@@ -14,3 +14,5 @@ task can also be run again after its save.
 
 **Cost and limits.** The versions are bisected, and only if the dataset has some of the output's chunks. The writes of a deleted version
 count as the next one's, so a repeat can be refused after a deletion.
+
+Any tester, reviewer or developer that this file credits was a model.

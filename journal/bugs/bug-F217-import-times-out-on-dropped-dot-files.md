@@ -12,3 +12,5 @@ that looks like a Zarr store is still refused.
 **Test.** `tests/integration/test_import_sources.py`: `test_server_that_drops_requests_for_dot_files` and the two after it.
 
 **Cost and limits.** About 18 more requests for each directory of such a server. One that stalls those requests instead still times out.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ the backup's versions and the disk's tags and next version numbers, so a tag nam
 a FILE. The key also replaces the use of `collection-hold` as a marker for a rerun.
 
 **Test.** `test_surviving_disk_is_not_restored_after_a_backup_has_overwritten_a_part` in `tests/faults/test_awaited_restore.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -27,3 +27,5 @@ promise that a running job survives comes first. Making `revoke` fail until ever
 **Cost.** `revoke` takes 3 s instead of 2 with a silent node, and at most 10 s. A storage node listens up to 4 s later while the replicas have no
 quorum. By reading, during an outage each node sends at most 3 requests in 5 s, to random storage nodes, whatever the cluster's size. Each response
 has all revocations, and an idle connection closes after 60 s. Nodes accept revocations from any storage node, as a restore does.
+
+Any tester, reviewer or developer that this file credits was a model.

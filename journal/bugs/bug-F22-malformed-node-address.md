@@ -8,3 +8,5 @@
 `node add` also refuses the name of a cache node, whose directory it would have overwritten.
 
 **Tests.** Three in `integration/test_node_provisioning.py`, and the scripts `node_add_fails_after_adding` and `mistyped_address_blocks_restore`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_save_conflicts.py`: `test_later_mode_of_a_directory_is_replaced_only_with_overwrite`.
 
 **Cost and limits.** If the run's version is deleted, a changed mode needs `--overwrite`.
+
+Any tester, reviewer or developer that this file credits was a model.

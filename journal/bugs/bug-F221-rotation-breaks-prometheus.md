@@ -9,3 +9,5 @@
 **Fix.** Run as root, the command gives the files that it creates to the directory's owner.
 
 **Test.** `test_new_monitoring_files_belong_to_the_owner_of_their_directory` in `tests/integration/test_operator_files.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** The version is 0.2.0.
 
 **Test.** `test_unreleased_changes_have_a_version_that_no_release_has` in `tests/integration/test_operator_files.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

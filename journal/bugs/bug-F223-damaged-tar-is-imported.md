@@ -13,3 +13,5 @@ without one.
 **Cost and limits.** A compressed archive is decompressed once more. A plain tar file has no checksum of its members' data.
 
 Revised by [F288](bug-F288-tar-with-zero-tail.md).
+
+Any tester, reviewer or developer that this file credits was a model.

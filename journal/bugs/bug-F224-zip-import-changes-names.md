@@ -11,3 +11,5 @@ directories. The time is taken as UTC.
 **Test.** `tests/integration/test_import_archives.py`: `test_zip_member_keeps_its_name_and_time`.
 
 **Cost and limits.** An archive does not name its DOS code page, so any other is still read as CP437.
+
+Any tester, reviewer or developer that this file credits was a model.

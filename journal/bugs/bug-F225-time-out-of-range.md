@@ -8,3 +8,5 @@
 
 **Test.** `tests/integration/test_publish_tmpfs.py`: `test_time_that_a_manifest_cannot_hold_is_refused`. `test_import_sources.py`:
 `test_time_before_the_range_of_a_manifest_is_imported_as_unknown`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ dataset has it at that path.
 **Test.** `tests/integration/test_export_versions.py`: `test_export_of_a_single_file_is_not_taken_for_the_users`.
 
 **Cost and limits.** One `getxattr` for each path that the version lacks. Keeping such a file on purpose needs `--keep-extra`.
+
+Any tester, reviewer or developer that this file credits was a model.

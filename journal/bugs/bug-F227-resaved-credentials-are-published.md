@@ -12,3 +12,5 @@
 
 **Without a byte order mark.** A later tester's lead was that such a file is still published. Null bytes are now removed before the search, which covers both byte orders
 (`test_token_in_utf_16_without_a_mark_is_not_published`).
+
+Any tester, reviewer or developer that this file credits was a model.

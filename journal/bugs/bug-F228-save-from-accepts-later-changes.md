@@ -13,3 +13,5 @@ directory is refused if its mtime is within a later run that has not succeeded, 
 copying the results, which must stay possible.
 
 Revised by [F287](bug-F287-save-from-blames-unrelated-run.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ follows the same rule.
 **Cost.** Such a job has a cache budget of its own, as on any other machine. Its failure no longer fails the submitter.
 
 **Test.** `test_travelling_pins.py::test_job_on_the_same_machine_outlives_its_submitter`.
+
+Any tester, reviewer or developer that this file credits was a model.

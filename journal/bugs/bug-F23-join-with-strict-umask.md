@@ -7,3 +7,5 @@
 **Fix.** Directories that `join` creates above the node's own have the mode 755, and a rerun corrects `/etc/pinch`.
 
 **Test.** `integration/test_node_provisioning.py::test_join_creates_directories_that_the_nodes_user_can_enter`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Test.** `test_audit_lists_the_files_of_a_node_without_audit_endpoints` in `tests/faults/test_replica_failover.py`.
 
 **Cost.** Without fingerprints, every audit lists every dataset again while such a node remains.
+
+Any tester, reviewer or developer that this file credits was a model.

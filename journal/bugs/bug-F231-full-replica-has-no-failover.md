@@ -11,3 +11,5 @@ again after an error in its audit.
 
 **Tests.** `test_replica_with_a_full_disk_serves_a_page_but_never_claims_to_hold_it` and
 `test_append_asks_another_replica_than_one_that_cannot_read_the_manifest` in `tests/faults/test_replica_failover.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

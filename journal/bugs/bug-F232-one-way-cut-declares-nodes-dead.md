@@ -9,3 +9,5 @@
 **Fix.** With a quorum, one peer is running, so a replica that reaches neither gives no verdict.
 
 **Test.** `test_replica_that_reaches_no_peer_declares_no_node_dead` in `tests/faults/test_replica_failover.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

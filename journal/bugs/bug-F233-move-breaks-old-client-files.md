@@ -9,3 +9,5 @@
 **Fix.** They ask the cluster for it. A file that shares no address with that list reaches the replicas by other names, and is kept.
 
 **Test.** `test_verify_and_gc_use_the_replicas_addresses_after_a_move` in `tests/faults/test_replica_failover.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

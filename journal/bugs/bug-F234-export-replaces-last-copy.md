@@ -11,3 +11,5 @@
 **Cost and limits.** Replaced files are hashed once more, and the nodes hash their old replicas. A paused node delays such an export by up to `--timeout`.
 
 Revised by [F289](bug-F289-export-refused-while-rack-is-down.md) and [F290](bug-F290-export-fails-after-old-version-is-collected.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -22,3 +22,5 @@ a run whose other group only slept. The search of the text stays, although it mi
 
 The kernel compares the IDs before it sends any request, so no server can notice. Only `allow_other` lifts that check. `fusermount3` refuses it without `user_allow_other`, and under a `--mount-path` it
 would break the promise that only the user can read a mount. `tests/faults/test_mount_limits.py::test_process_with_another_group_finds_its_files_under_a_mount_path` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ paused replica is already open, and holds the dataset's lock meanwhile.
 **Fix.** It asks a failed replica again every 2 s until a majority has succeeded or failed, and stops waiting when its client has left.
 
 **Test.** `test_commit_waits_for_a_silent_replica_only_while_it_must` in `tests/faults/test_replica_failover.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -15,3 +15,5 @@ compared with the version, or refused if the version lacks it. Copies of symlink
 only the version's own paths are compared.
 
 Revised by [F292](bug-F292-partial-export-keeps-nested-file.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -25,3 +25,5 @@ Each was built, and run with a continued output directory beside a run that had 
 Equal names, the common case, cannot be forwarded: the kernel has one directory entry for a name, and replacing it for each caller detaches the working directory of the run that owns the path.
 
 `tests/faults/test_mount_limits.py::test_continued_run_reads_its_earlier_output_under_a_stored_path` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -21,3 +21,5 @@ But a name is then reused. The stored path led into the mount of an unrelated ta
 ([F188](bug-F188-stored-path-vanishes.md)). Today that path is a symlink to the version's, which survives kills. A cancelled task is commoner than a cleaned `/tmp`, so it was not kept.
 
 `tests/faults/test_mount_limits.py::test_temporary_path_leads_to_the_version_after_tmp_is_cleaned` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

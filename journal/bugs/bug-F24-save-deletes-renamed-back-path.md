@@ -13,3 +13,5 @@ records was rejected: it is wrong for a directory that was changed under its oth
 
 **Cost and limits.** Such a run is saved only with `--exclude` of that path, and so is one that has changed the mode or time
 of a file of the version.
+
+Any tester, reviewer or developer that this file credits was a model.

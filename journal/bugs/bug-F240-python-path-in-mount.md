@@ -8,3 +8,5 @@
 gets the original value.
 
 **Test.** `integration/test_mount_server.py::test_python_path_in_the_mount_reaches_only_the_analysis`.
+
+Any tester, reviewer or developer that this file credits was a model.

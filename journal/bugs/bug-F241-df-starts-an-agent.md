@@ -10,3 +10,5 @@
 
 **Remaining.** `du` there may need manifest pages, and then starts an agent, as any reader of an ended run's mount does.
 That was not reproduced: beside a concurrent run, no agent was running after `du` of a version with 5 files, or with 4,000. It has no expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ append exited with 69 for a lost manifest page.
 
 **Cost and limits.** Such a replacement needs a second run of the command. A save with deletions still fails with 69 if the run's own version
 is collected meanwhile.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -18,3 +18,5 @@ The expected failure is `test_run_of_a_killed_script_ends_although_a_plain_fork_
 The agent ended with the main process, unless Pinch's wrapper of `os._exit` had first sent it a message. The expected failure then passed under `pytest --runxfail`, and a daemon from
 `os.fork() and os._exit(0)` read on. Two other daemons, which read after their parent's exit without the change, got `AgentLostError`: one from `ctypes.CDLL(None).daemon(1, 1)`, and one with
 `from os import _exit` before `import pinch`. Neither exit passes the wrapper, so the agent takes it for a kill. That trades a lingering agent for failed reads in programs that work.
+
+Any tester, reviewer or developer that this file credits was a model.

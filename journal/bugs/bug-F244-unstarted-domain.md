@@ -11,3 +11,5 @@ of 585ef15 reports no machine either, so by reading, upgrading one rack first ha
 would leave one started domain is refused.
 
 **Tests.** The last two of `tests/unit/test_topology.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** Each file gets its name only once it is complete.
 
 **Test.** `test_failed_attempt_leaves_no_monitoring_file_that_a_rerun_keeps` in `tests/integration/test_operator_files.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

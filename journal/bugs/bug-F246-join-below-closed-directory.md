@@ -9,3 +9,5 @@
 **Fix.** Before it changes anything, `join` tests each existing directory above the data directory as the node's user, and names one that is closed.
 
 **Test.** `test_join_refuses_a_directory_that_the_user_cannot_enter` in `tests/integration/test_operator_files.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

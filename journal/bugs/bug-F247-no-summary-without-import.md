@@ -10,3 +10,5 @@
 records the run, with the status `unknown`, once the main process has exited. So the line can follow the shell's prompt.
 
 **Test.** `test_process_tree.py::test_summary_is_printed_if_only_a_worker_imports_pinch`.
+
+Any tester, reviewer or developer that this file credits was a model.

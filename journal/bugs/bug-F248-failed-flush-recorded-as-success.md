@@ -18,3 +18,5 @@ A crash in a finalizer follows the record, and no Python code runs after it, so 
 beside its report, and registers `on_exit(fputc, stream)`. The C library writes the real status there after all finalizers, handlers and destructors.
 A success whose file stays empty is listed as `unknown`, which `save` refuses. musl has no `on_exit`, so there the report alone counts, as it does
 for a copy of the report. Test: `test_crash_after_the_exit_handlers_is_not_recorded_as_a_success`.
+
+Any tester, reviewer or developer that this file credits was a model.

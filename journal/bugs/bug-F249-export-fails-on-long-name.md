@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_archives.py`: `test_export_refuses_a_long_name_before_it_replaces_anything`.
 
 **Cost and limits.** A file system that is mounted inside the destination may have a lower limit.
+
+Any tester, reviewer or developer that this file credits was a model.

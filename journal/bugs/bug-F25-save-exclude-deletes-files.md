@@ -9,3 +9,5 @@ renamed one under `--exclude .pinch-overlay`, which the error advised, and a rew
 directory in which the dataset has a skipped file. The error advises excluding the path itself.
 
 **Test.** `tests/integration/test_save.py`: `test_exclusion_removes_nothing_from_the_dataset`.
+
+Any tester, reviewer or developer that this file credits was a model.

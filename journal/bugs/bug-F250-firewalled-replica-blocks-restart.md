@@ -10,3 +10,5 @@
 which missed a firewall on etcd's port alone and caused [F300](bug-F300-join-needs-api-port.md).
 
 **Test.** `test_member_whose_etcd_port_is_firewalled_gets_no_learner` in `tests/faults/test_store_join.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** The position lives in memory. The file serves only a restart, so a lack of space for it is ignored.
 
 **Test.** `tests/unit/test_scrub_position.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `integration/test_concurrent_runs.py::test_process_with_an_empty_environment_belongs_to_its_run`.
 
 An orphan, and an analysis that clears its own environment, are [F272](bug-F272-cleared-environment-writes-other-run.md).
+
+Any tester, reviewer or developer that this file credits was a model.

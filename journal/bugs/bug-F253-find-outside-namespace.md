@@ -15,3 +15,5 @@
 `realpath` resolves the text of each link in the caller's namespace, and must end at a path without links. Outside the run's namespace, no such path leads to the mount: creating one is the
 permission whose absence made the run use a namespace. It fails with an error, and opening the path works.
 `tests/faults/test_mount_limits.py::test_real_path_of_a_namespace_s_mount_is_found_from_outside` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `integration/test_mount_server.py::test_continuing_a_large_output_takes_the_documented_memory`.
 
 **Cost.** A second `lstat` for each file.
+
+Any tester, reviewer or developer that this file credits was a model.

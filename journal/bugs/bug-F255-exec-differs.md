@@ -19,3 +19,5 @@ the `module` command of clusters, reset `IFS` and added `PWD`. That is [F56](bug
 ## Proof
 
 Under `python -m pinch`, and under any entry point that starts with Python, the action is overwritten before the first line of Pinch runs, and the kernel keeps no earlier one.
+
+Any tester, reviewer or developer that this file credits was a model.

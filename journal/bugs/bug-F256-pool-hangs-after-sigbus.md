@@ -18,3 +18,5 @@ The launcher's hang detector killed the run's processes 10 s after the server's 
 But the launcher sees neither the fault nor the death of a pool's worker, which is not its child, so it killed every analysis. A script that had read its input, and printed a result 15 s
 after a kill of the server, was killed before that. Without the change it prints the result, and the run then exits with 69. A shell or a notebook under `pinch run` would lose its unsaved state
 in the same way, which is worse than a hang of a failed run.
+
+Any tester, reviewer or developer that this file credits was a model.

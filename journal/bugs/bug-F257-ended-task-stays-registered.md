@@ -9,3 +9,5 @@
 **Test.** `integration/test_concurrent_runs.py::test_kill_of_an_ended_run_s_server_leaves_no_registration`.
 
 **Later fixed.** That kill gave status 69 to the tasks that had followed a stored path into the mount, until a successor took over its server ([F188](bug-F188-stored-path-vanishes.md)).
+
+Any tester, reviewer or developer that this file credits was a model.

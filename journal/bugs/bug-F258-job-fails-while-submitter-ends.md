@@ -13,3 +13,5 @@ their own, as handles do.
 **Test.** `integration/test_ending_submitter.py`, and the script `run_fails_while_submitter_ends`.
 
 **Cost.** One more field in a failure reply. An agent of an earlier release does not set it, so the race remains with such a submitter.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ watches the session's leader as before, and without one the outermost ancestor t
 **Test.** `integration/test_slurm.py::test_shared_agent_exits_with_its_job`, and the script `shared_agent_outlives_slurm_job`.
 
 **Cost.** An agent that a task of `srun` has started exits after that task, as it does under proctrack/cgroup.
+
+Any tester, reviewer or developer that this file credits was a model.

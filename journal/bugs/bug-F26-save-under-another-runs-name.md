@@ -14,3 +14,5 @@ compared.
 `test_read_only_run_does_not_make_a_failed_runs_output_its_own`.
 
 **Cost and limits.** Directories that an earlier release wrote have no writer, so the history still decides for them.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ of other PID namespaces, and would have to repeat the kernel's exemptions. A fai
 
 **Cost.** One fork at each start, unless `ulimit -u` is unlimited. A run that would just have fitted in fewer than 8 tasks is refused. The check reserves
 nothing: if other processes take the free tasks during the start, the run can still fail with 69.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** A cache node's token has the time of the rotation again. [F156](bug-F156-cache-token-issue-time.md) covers a fast clock by the token's ID.
 
 **Test.** `test_rotation_gives_a_revoked_cache_node_a_valid_token` in `tests/faults/test_wrong_clocks.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

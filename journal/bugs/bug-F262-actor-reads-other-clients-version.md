@@ -16,3 +16,5 @@ function to agree.
 actor of a client with other pins.
 
 **Test.** `test_dask_clients.py::test_actor_and_client_run_take_no_version_from_the_task_of_another_client`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ another client's version.
 **Cost.** A run cannot compute on a published collection of a run that has another version of one of its datasets.
 
 **Test.** `test_dask_clients.py::test_scheduler_refuses_a_task_that_depends_on_a_refused_key`.
+
+Any tester, reviewer or developer that this file credits was a model.

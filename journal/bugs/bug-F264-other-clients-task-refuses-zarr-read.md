@@ -12,3 +12,5 @@ the worker import `pinch` with each task that has pins, so this holds from the f
 **Cost.** Each such task carries one more small pickle.
 
 **Test.** `test_dask_clients.py::test_zarr_read_ignores_the_task_of_another_client`.
+
+Any tester, reviewer or developer that this file credits was a model.

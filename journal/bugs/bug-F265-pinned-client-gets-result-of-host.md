@@ -13,3 +13,5 @@ pins. An unfinished one can still resolve any name, so a client that has a pin w
 **Cost.** That refusal also applies to a shared task that reads nothing, until it has finished.
 
 **Test.** `test_dask_clients.py::test_scheduler_compares_a_version_that_the_workers_of_its_script_resolve`.
+
+Any tester, reviewer or developer that this file credits was a model.

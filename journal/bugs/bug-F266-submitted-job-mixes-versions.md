@@ -10,3 +10,5 @@ old version and `pinch.open` the new one.
 **Fix.** A job copies the pins of the submitter's agent, if that is in reach, before it starts its own.
 
 **Test.** `test_travelling_pins.py::test_job_on_the_same_machine_keeps_a_version_that_only_the_agent_has`.
+
+Any tester, reviewer or developer that this file credits was a model.

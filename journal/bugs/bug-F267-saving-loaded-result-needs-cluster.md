@@ -13,3 +13,5 @@ exited with 69.
 is refused too if it reads through that pickle.
 
 **Test.** `test_forwarded_pickles.py::test_forwarding_without_the_cluster_fails_no_run_and_allows_no_read_by_another_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

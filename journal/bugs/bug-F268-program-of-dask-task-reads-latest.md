@@ -19,3 +19,5 @@ a worker was rejected: it would stop scripts that use dask only to launch indepe
 **Test.** `test_dask_clients.py`: `test_program_of_a_task_reads_the_version_of_the_client`,
 `test_program_that_native_code_starts_reads_the_version_of_the_client` and
 `test_program_that_a_thread_starts_beside_another_client_reads_no_other_version`.
+
+Any tester, reviewer or developer that this file credits was a model.

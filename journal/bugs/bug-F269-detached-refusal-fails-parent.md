@@ -9,3 +9,5 @@
 **Fix.** That variable counts only beside `PINCH_AGENT`, for handles and for commands.
 
 **Test.** `test_unreported_failures.py::test_refusal_of_a_command_outside_the_run_does_not_fail_the_script`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ otherwise the last `sys.exit` gives the status. Any other ending, such as `raise
 **Test.** `tests/integration/test_save.py`: `test_script_without_a_launcher_is_saved_only_after_status_0`.
 
 **Cost and limits.** This inference had errors in both directions (F332, F333). The real status now replaces it (F248).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Cost.** Every process that gives h5py a handle has the slower `os.stat` of K10.
 
 **Test.** `test_linked_files.py::test_lookup_beside_the_filename_of_h5py_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** The scan runs in a thread, and admits the run after 30 s. It reads scripts only on the file systems of the working directory and the program.
 
 **Test.** `integration/test_identical_runs.py::test_scan_does_not_block_the_agent_on_its_own_mount`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_stored_paths.py::test_analysis_that_clears_its_environment_cannot_write_to_another_run`.
 
 **Cost.** One descriptor in the launcher.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_stored_paths.py::test_runs_look_up_an_absent_name_under_each_other_s_paths`.
 
 **Cost.** One sleeping thread in the server of each default path.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -16,3 +16,5 @@ The cause is that of the remainder of [F256](bug-F256-pool-hangs-after-sigbus.md
 
 F256's attempt, a kill of the run 10 s after its server's death, also killed an analysis that had no failed page fault. It was not run for a stored path, where it would have to
 end each run that has used that path.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -31,3 +31,5 @@ One case remains: the run maps a file under a stored path, closes that descripto
 Neither access sends a request. The servers therefore see the same requests as from a run that reads the first mapping, unmaps it and only then writes, as in
 copying a template into a file that it has opened with `r+`. That run is right, so refusing both would trade this case for a commoner one.
 `tests/faults/test_mount_limits.py::test_mapping_under_a_stored_path_shows_an_own_write_to_a_mapping` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

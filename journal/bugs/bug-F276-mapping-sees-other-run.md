@@ -11,3 +11,5 @@ first open by another process. Doing so for its own readahead deadlocked it, whi
 `test_cancelled_task_passes_on_no_page_that_it_has_changed`.
 
 **Cost.** That run fails even if the other writes nothing.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ A regression of F194's fix.
 **Test.** `tests/integration/test_concurrent_runs.py::test_later_run_leaves_a_standing_reader_its_mount`.
 
 **Cost.** [F194](bug-F194-standing-worker-keeps-mounts.md) is open again.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -28,3 +28,5 @@ Both attempts ran under `pytest --runxfail tests/integration/test_stored_paths.p
    **As root, it works:** both walks found all 5 files. Without `CAP_SYS_ADMIN` (`setpriv --bounding-set=-sys_admin`), it fails with `EPERM`, and under `unshare -Urm` an inherited mount cannot be unmounted,
    so ordinary users keep the gap. It was not adopted for root either: it is a second way to end a mount, of about 25 lines, whose effect on the processes that watch the mount table was not examined.
    Both cases of `test_temporary_path_has_no_gap_at_the_end_of_its_run` fail with it, since they stop the main thread at the present steps.
+
+Any tester, reviewer or developer that this file credits was a model.

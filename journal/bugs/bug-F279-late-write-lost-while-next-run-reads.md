@@ -22,3 +22,5 @@ the run's threads, so [F317](bug-F317-late-writer-deadlocks-standing-worker.md) 
 | After 18 s, the write is refused only if any thread of the machine stays in one such sleep for 2 s | F317's test passed. But the expected failure still failed on a busy machine, and a second write was refused after 28 s, although nothing else used the mount: `/proc` does not say which lock a thread waits for. On an idle machine, a run that waits for the writer itself would never end |
 
 The write cannot proceed either, since the run that has the directory may still write, and one of the two would then be lost ([F55](bug-F55-background-writer-cut-off.md)).
+
+Any tester, reviewer or developer that this file credits was a model.

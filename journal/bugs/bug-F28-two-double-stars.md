@@ -9,3 +9,5 @@ and `export --delete` deleted it.
 
 **Test.** `tests/unit/test_exclusions.py::test_generated_patterns_match_as_the_documented_table_says` compares 400 generated
 patterns with a recursive model.
+
+Any tester, reviewer or developer that this file credits was a model.

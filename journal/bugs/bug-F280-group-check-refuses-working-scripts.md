@@ -10,3 +10,5 @@ finished here-document of `newgrp`, a message and a docstring each gave status 2
 **Test.** `unit/test_group_changes.py`.
 
 **Cost.** A group change inside a quoted string of a script, as in `os.system("sg ...")` or `"$(sg ...)"`, is not seen. It belongs to what remains of F235.
+
+Any tester, reviewer or developer that this file credits was a model.

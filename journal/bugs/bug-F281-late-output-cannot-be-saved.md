@@ -12,3 +12,5 @@ the run as the last writer. The state also records the end of the last late writ
 
 **Cost.** One more field in each of the two formats, and one more sync for each episode of late writes. A file that the user puts into the directory between the run's
 end and a late write is not refused. `pinch runs` shows no output for such a run.
+
+Any tester, reviewer or developer that this file credits was a model.

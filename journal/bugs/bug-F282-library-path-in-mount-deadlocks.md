@@ -11,3 +11,5 @@ again if `LD_LIBRARY_PATH` has changed.
 **Test.** `integration/test_mount_server.py::test_library_path_in_the_mount_reaches_only_the_analysis`. `LD_PRELOAD` was not tried.
 
 **Cost.** A second start of Python, only with such an entry. The command then opens its configuration and `--report` again, so neither can be a pipe ([F318](bug-F318-restart-loses-pipes.md)).
+
+Any tester, reviewer or developer that this file credits was a model.

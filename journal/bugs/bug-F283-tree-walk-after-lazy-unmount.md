@@ -21,3 +21,5 @@ background prints no warning, as at 820a07a.
 | Real directories beneath the mount, with a link for each file, tried on a detached tmpfs | `cat` worked. `find -type f` found nothing, `lstat` gave the link's size, and `realpath` gave `/d/f`. It would also take an inode for each file of the version |
 
 The kernel asks no one before a lazy unmount, and only a copy of the data beneath the mount would behave like it afterwards.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ that the base has with their mtimes are a repeated save, which is not checked.
 
 **Cost and limits.** A rerun with other arguments keeps the earlier `cluster_3.npy`, as it would on a local disk. Updating only `part-0` of parts
 that one version wrote equals a shorter rerun, and needs `pinch publish --base`.
+
+Any tester, reviewer or developer that this file credits was a model.

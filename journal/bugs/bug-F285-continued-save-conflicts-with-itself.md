@@ -10,3 +10,5 @@ It was a regression from F215.
 **Test.** `tests/integration/test_save_conflicts.py`: `test_continued_task_does_not_conflict_with_its_own_save` and `test_part_that_was_replaced_twice_conflicts`.
 
 **Cost and limits.** The versions are bisected before a refusal. The changes of a deleted version count as the next one's.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -17,3 +17,5 @@ has an old mtime ([F313](bug-F313-save-from-accepts-copy-after-chmod.md)).
 `rm results/scratch` by the user during a failed run, and the same command in that run, leave equal files, times and histories: the case `rm b; exit 3` of
 `test_later_runs_change_to_results_outside_the_mount_is_refused` is this test's twin. Accepting both publishes a result from which a failed run has deleted a file, and refusing
 both loses nothing. Linux does not record who has removed a name, and F313 lists why a run's writes outside `{data}` cannot be observed. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

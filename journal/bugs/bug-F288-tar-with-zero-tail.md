@@ -19,3 +19,5 @@
 The remainder is a tail of zeros that were written, compressed or served remotely, and that begins in the last member or within the last record. Those bytes equal what `tar` writes for a tree whose last
 file ends in zeros, and which has no later files. Headers have checksums, but data has none, and there is no count of members. That archive must be imported
 (`test_tar_whose_last_member_ends_in_zeros_is_imported`). No fix is left to try. `test_tar_with_zeros_from_its_last_member_is_refused` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/faults/test_export_faults.py`.
 
 **Cost and limits.** The references of the replaced files' chunks are held in memory.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ a slash.
 patterns with a recursive model.
 
 **Cost and limits.** A command that relied on the flaw now publishes those files.
+
+Any tester, reviewer or developer that this file credits was a model.

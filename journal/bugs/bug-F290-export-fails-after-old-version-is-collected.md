@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_export_versions.py`: `test_copy_is_updated_while_its_version_is_collected`.
 
 **Cost and limits.** The missing page may delay the export by up to `--timeout`.
+
+Any tester, reviewer or developer that this file credits was a model.

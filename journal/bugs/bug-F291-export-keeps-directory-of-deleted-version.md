@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_export_versions.py`: `test_new_directory_of_a_deleted_version_is_not_kept`.
 
 **Cost and limits.** The user's own directories in a copy are walked.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_export_versions.py`: `test_part_is_not_exported_beside_a_nested_file_of_a_deleted_version`.
 
 **Cost and limits.** The user's own files there need `--keep-extra`, as for an export of the whole version.
+
+Any tester, reviewer or developer that this file credits was a model.

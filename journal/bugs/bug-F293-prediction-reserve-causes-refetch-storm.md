@@ -13,3 +13,5 @@ Ending the process instead would take lookahead from every run whose epochs exce
 
 **Replaced** by the last fix of K14: the process now ends, but only when its memory causes most fetches. The cache counts those, and each step of the agent checks the count.
 The test's bound therefore depends on no timer. A working set under 42 MiB starts no process, and is fetched once.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@
 must wait for the monitor. That case of `test_allocation_fits_a_small_worker_without_the_agent_reacting` was an expected failure, and passed with `--no-prefetch`.
 
 **Narrowed** by the last fix of K14: this holds from 512 MiB. Below that, fitting the worker outranks lookahead, and the 16 MiB case passes. The remainder is [F417](bug-F417-no-prediction-with-small-budget.md).
+
+Any tester, reviewer or developer that this file credits was a model.

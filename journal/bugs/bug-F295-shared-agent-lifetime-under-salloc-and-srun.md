@@ -11,3 +11,5 @@ the job, the command is refused. The extern step was not tested.
 `test_shared_agent_refuses_to_detach_from_the_only_local_process_of_its_job`. The script is `shared_agent_lifetime_under_salloc_and_srun`.
 
 **Cost.** `srun pinch agent serve --detach` is refused on a node without either step. At 820a07a that agent never exited, unless proctrack/cgroup killed it with the step.
+
+Any tester, reviewer or developer that this file credits was a model.

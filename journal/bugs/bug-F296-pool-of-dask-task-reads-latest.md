@@ -12,3 +12,5 @@ reuses its processes for the tasks of later clients.
 **Cost.** The pool is also refused if its task has read the dataset first, which used to work. It needs `NAME@NUMBER` or a handle.
 
 **Test.** `test_dask_clients.py::test_process_pool_of_a_task_refuses_a_name_as_text`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ dataset name.
 **Fix.** The variable stays if the client has pinned that version.
 
 **Test.** `test_dask_clients.py::test_program_of_a_task_keeps_the_default_dataset_of_its_worker`.
+
+Any tester, reviewer or developer that this file credits was a model.

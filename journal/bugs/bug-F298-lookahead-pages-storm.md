@@ -10,3 +10,5 @@
 **Test.** `unit/test_session_pages.py::test_lookahead_pages_that_evict_each_other_cause_no_storm`, and the script `lookahead_pages_storm`.
 
 **Cost.** F185, which costs only speed, is open again.
+
+Any tester, reviewer or developer that this file credits was a model.

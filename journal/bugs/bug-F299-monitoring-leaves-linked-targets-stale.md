@@ -11,3 +11,5 @@
 **Test.** `test_monitoring_updates_a_linked_targets_file` in `tests/integration/test_operator_files.py`.
 
 **Cost.** A failed write leaves a partial `targets.json`. The command fails then, and a rerun rewrites the file.
+
+Any tester, reviewer or developer that this file credits was a model.

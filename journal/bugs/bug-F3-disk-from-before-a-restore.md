@@ -18,3 +18,5 @@ a mistaken bootstrap outrank the real disks.
 
 **Tests.** `test_disk_from_before_a_restore_loses_against_the_restored_catalog` and
 `test_restarted_storage_node_refuses_the_placement_of_an_outdated_catalog` in `tests/faults/test_restore_faults.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

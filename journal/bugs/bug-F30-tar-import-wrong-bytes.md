@@ -10,3 +10,5 @@ refused as changed.
 **Test.** `tests/integration/test_import_sources.py`: `test_tar_members_keep_their_bytes`.
 
 **Cost and limits.** A backend that is not asynchronous is read by one thread in each process.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ the rest of F250. A replica of an earlier release does not announce a listener, 
 **Tests.** Both of `tests/faults/test_store_join.py`.
 
 **Cost.** One TCP connection for each join, and one optional field in `AddLearner`.
+
+Any tester, reviewer or developer that this file credits was a model.

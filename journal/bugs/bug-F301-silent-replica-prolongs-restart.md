@@ -19,3 +19,5 @@ start to a quorum fell from 48 and 49 s to 12 and 11 s. A run that began with th
 
 **Cost.** A peer that takes over 2 s to answer is left out of the catch-up, where the limit was 10 s. Pages that only it has come from the
 storage nodes. A large catalog or a slow disk can still make a restart exceed 20 s.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -22,3 +22,5 @@ its probes, and 8 at a time. The direct link is tried again after 10 minutes, or
 **Test.** `tests/faults/test_cut_storage_link.py`.
 
 **Cost.** Repair across a cut link passes through a replica. Surplus copies are still handed off only directly, so they stay until the link works.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** The check uses the scheduler's `dependencies` argument where there is one.
 
 **Test.** `test_dask_clients.py::test_scheduler_of_dask_2024_refuses_a_dependency_of_another_version`, which imitates that release's call.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ read, the write gets `EROFS` and the server logs it, as before F279.
 **Cost.** The late write is refused in that case, and also if the holder is stuck on a disk for 2 s. Other readers of that directory wait as long as the write does, so
 a run that waits for one of them outside its own process tree, such as a standing dask worker, still waits until the writer is killed. That was
 [F317](bug-F317-late-writer-deadlocks-standing-worker.md), whose timeout has replaced this fix.
+
+Any tester, reviewer or developer that this file credits was a model.

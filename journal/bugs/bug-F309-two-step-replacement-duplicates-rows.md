@@ -11,3 +11,5 @@ replacement was then saved too, and pyarrow read 20 rows instead of 10. It was a
 
 **Cost and limits.** A continued output whose earlier save only removed the part, or whose saved files have all been rewritten, is refused if it and
 another version have added parts there. Excluding the removed path saves it.
+
+Any tester, reviewer or developer that this file credits was a model.

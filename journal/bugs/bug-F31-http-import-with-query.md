@@ -8,3 +8,5 @@
 
 **Test.** `tests/integration/test_import_sources.py`: `test_directory_with_a_query_is_refused` and
 `test_every_linked_file_is_imported`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -19,3 +19,5 @@ The second save exits with 2, as it does after `rm best.json` and `seed=N/metric
 
 `D/cache/old.parquet` and `D/sub-N/trials.parquet` have the paths, and may have the bytes, of the repartition in the first attempt's test. Only the reader decides whether `D` is one table.
 No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ It was a regression from F291.
 **Test.** `tests/integration/test_export_versions.py`: `test_export_does_not_read_another_runs_mount_in_its_destination`.
 
 **Cost and limits.** A mount that appears during the search is still entered.
+
+Any tester, reviewer or developer that this file credits was a model.

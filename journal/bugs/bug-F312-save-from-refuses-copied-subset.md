@@ -12,3 +12,5 @@ overwrites the files does neither.
 `test_later_runs_copy_is_refused_if_it_changes_other_ctimes`.
 
 **Cost and limits.** The remainder of [F313](bug-F313-save-from-accepts-copy-after-chmod.md) applies to such results too.
+
+Any tester, reviewer or developer that this file credits was a model.

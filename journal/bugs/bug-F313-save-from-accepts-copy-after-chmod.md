@@ -32,3 +32,5 @@ These two histories were run, and `stat` gave equal sizes, modes and link counts
 
 Only a record of the files between the two runs tells them apart. `--from` is named after both, so that record would need every path that a run writes. `fanotify` on a whole
 file system needs `CAP_SYS_ADMIN`, `inotify` needs the directory, and `ptrace` or seccomp stop the analysis at each call, which the design forbids. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

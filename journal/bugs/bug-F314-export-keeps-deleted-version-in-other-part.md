@@ -16,3 +16,5 @@ that the exported one lacks is refused, unless its ctime equals its mtime: an ex
 
 **Cost and limits.** A partial export walks the copy: with 100,000 files on a busy machine, it took 1.5 to 1.8 s instead of 0.7 to 0.8 s. An excluded path that the user has moved or
 given another mode needs `--keep-extra` or `--delete` in the copy of a deleted version. A copy without extended attributes is [F37](bug-F37-export-mixes-versions.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -21,3 +21,5 @@ Three rules without names were built, and each failed: see [F40](bug-F40-save-ke
 
 One run writes `t-1.parquet` to `t-3.parquet`, and another command overwrites the first ones. That is a shorter rerun if the files are parts, and a correction if they are subjects. Both have the same
 paths, schemas, versions and records, and the command's arguments mean nothing to Pinch. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

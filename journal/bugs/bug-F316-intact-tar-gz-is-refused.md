@@ -20,3 +20,5 @@ Allowing a compressed file any record of up to 8 MiB was undone. The next tester
 
 `tar -b N` pads to any multiple of 512 bytes. So every archive with a tail of zeros equals an intact one of its first members, with N its number of blocks. The two tests above have such archives. Accepting every N
 accepts every interrupted download, and the refusal loses nothing. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

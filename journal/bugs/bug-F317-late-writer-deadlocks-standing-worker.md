@@ -12,3 +12,5 @@ would otherwise block each lookup again. No value is right for all cases. This o
 **Test.** `integration/test_late_writes.py::test_late_writes_do_not_deadlock_a_run_that_waits_for_a_standing_worker`.
 
 **Cost.** Lookups in the writer's directory can wait 18 s. F279 is open again for a run that reads for longer.
+
+Any tester, reviewer or developer that this file credits was a model.

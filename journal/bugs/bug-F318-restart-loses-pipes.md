@@ -10,3 +10,5 @@ end-of-file and no report, and the second `open` blocked.
 **Test.** `integration/test_mount_server.py::test_restart_for_the_library_path_loses_no_pipe`.
 
 **Cost.** That combination is refused. The first fix crashed on `--report -` with `PYTHONUNBUFFERED`, whose file name is an integer, so the check now uses the descriptor.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** Only the last component is expanded, and never in `/`. A file that a script selects by a wildcard in a directory's name counts as one with a computed path.
 
 **Test.** `integration/test_identical_runs.py::test_pattern_is_expanded_only_in_one_named_directory`.
+
+Any tester, reviewer or developer that this file credits was a model.

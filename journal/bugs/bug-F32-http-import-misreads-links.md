@@ -11,3 +11,5 @@ refused.
 
 **Test.** `tests/integration/test_import_sources.py`: `test_every_linked_file_is_imported` and
 `test_page_whose_meaning_is_unsure_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -15,3 +15,5 @@ as from the mount of a failed run, exits with 69. That last step has no test of 
 **Remaining.** From reading: a run that opens a file between the last check for readers and the unmount, and keeps it for over 0.25 s, exits with 69.
 
 That was not reproduced. With the server stopped by `strace` on entering `umount2`, a third run opened a file, read it 20 s later and exited with 0, and the server was still running. It has no expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

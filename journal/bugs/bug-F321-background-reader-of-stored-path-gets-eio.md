@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_stored_path_lifetime.py::test_background_process_reads_a_stored_path_while_its_agent_ends`.
 
 **Cost.** None.
+
+Any tester, reviewer or developer that this file credits was a model.

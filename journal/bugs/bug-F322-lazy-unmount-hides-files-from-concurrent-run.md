@@ -19,3 +19,5 @@ It took the path for one in another mount namespace, and found files absent with
 Launchers compare the device of the mount that they have joined, so the runs that were there during the unmount still fail.
 
 **Test.** `test_run_that_starts_after_a_lazy_unmount_finds_a_stored_path`, in the same file.
+
+Any tester, reviewer or developer that this file credits was a model.

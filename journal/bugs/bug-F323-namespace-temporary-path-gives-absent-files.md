@@ -18,3 +18,5 @@ The nested run cannot take a fixed name: in the enclosing namespace, each of the
 A name that is unknown at a run's start cannot be covered, and the kernel refuses `/proc/PID/root` of a sibling user namespace without a request.
 `tests/faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run` is the expected failure for the nested run, and
 `test_run_in_a_namespace_finds_the_path_of_a_run_beyond_the_fixed_names` there for the other, with 1 fixed name in place of 256.
+
+Any tester, reviewer or developer that this file credits was a model.

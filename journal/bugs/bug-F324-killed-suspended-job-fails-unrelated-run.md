@@ -18,3 +18,5 @@ Joining again, which replaces the dead mount, gave the tester's script status 0 
 found the file absent, with status 0. That is worse than 69, so it was not kept.
 
 `PR_SET_PTRACER_ANY` would lift Yama's refusal. It is ruled out, since it would open a process that holds the token to every process of the user, against the administrator's setting.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ A pool without that variable has inherited the initial values.
 **Cost.** One more variable in the environment.
 
 **Test.** `test_dask_clients.py::test_process_pool_finds_the_run_of_a_worker_with_an_overwritten_initial_environment`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -15,3 +15,5 @@ to the start of a program that would share the agent. The start of the agent its
 
 **Test.** `test_dask_clients.py`: `test_program_of_a_task_reads_no_version_of_an_earlier_client` and
 `test_program_of_a_task_reads_no_version_of_an_earlier_clients_program`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ looked for the client's pins in `os.environ` instead of `env`.
 **Cost.** On a worker that started without `PINCH_AGENT`, omitting it from `env` does not leave the client's run. `env -u PINCH_AGENT -u PINCH_PINS` does.
 
 **Test.** `test_dask_clients.py::test_program_with_an_earlier_copy_of_the_environment_reads_the_version_of_the_client`.
+
+Any tester, reviewer or developer that this file credits was a model.

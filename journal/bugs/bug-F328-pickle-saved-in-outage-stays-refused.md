@@ -20,3 +20,5 @@ the entry from its new pickle, unless the sender may itself be a worker.
 
 That sender has a socket, has pinned the version, and unpickles and pickles the object. So does a worker that passes the object of a client of another
 version on to a second worker, where the read would mix versions. One of the two must get the wrong treatment, and a refusal loses nothing. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

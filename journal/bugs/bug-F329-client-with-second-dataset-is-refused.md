@@ -12,3 +12,5 @@
 **Cost.** None measured.
 
 **Test.** `test_dask_clients.py::test_scheduler_shares_a_persisted_graph_with_a_client_of_a_further_dataset`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@ deleted.
 there that the cluster has.
 
 **Test.** `tests/integration/test_export_versions.py`: `test_delete_spares_a_repository_that_the_version_has`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -19,3 +19,5 @@ Comparing the commands mixed every shorter rerun whose command had changed: see 
 
 Correcting `subject0.parquet` of three leaves the same paths and records as a rerun that writes one part of three with that prefix (`test_rerun_with_fewer_named_parts_is_refused`). Accepting both duplicates
 rows, and refusing both loses nothing. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

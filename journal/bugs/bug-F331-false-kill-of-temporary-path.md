@@ -8,3 +8,5 @@ It also exited 0.25 s after the unmount if a file was still open.
 **Fix.** The server of a redirected path stays, in the background, until those files are closed or the connection has ended, and then removes its records.
 
 **Test.** `tests/integration/test_stored_path_lifetime.py::test_file_is_opened_under_a_temporary_path_just_before_its_unmount`. The tester's loop failed 1 of 8 runs before, and 0 of 12 after.
+
+Any tester, reviewer or developer that this file credits was a model.

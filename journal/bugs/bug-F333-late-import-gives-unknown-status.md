@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `test_script_finalization.py::test_history_has_the_real_exit_status`.
+
+Any tester, reviewer or developer that this file credits was a model.

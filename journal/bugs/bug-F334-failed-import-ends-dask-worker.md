@@ -12,3 +12,5 @@ ends the worker.
 **Cost.** None measured.
 
 **Test.** `test_dask_clients.py::TestWorkerWithBrokenInstallation`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ failures, during finalization.
 **Cost.** None measured.
 
 **Test.** `test_script_finalization.py::test_crash_after_the_exit_handlers_is_not_recorded_as_a_success`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ before a further move.
 **Test.** `test_node_announces_itself_to_a_replica_that_has_moved` in `tests/faults/test_cache_nodes.py`.
 
 **Cost.** One more request in 5 s for each cache node.
+
+Any tester, reviewer or developer that this file credits was a model.

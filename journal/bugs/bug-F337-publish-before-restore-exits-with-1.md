@@ -11,3 +11,5 @@
 **Test.** `test_dataset_is_not_reported_absent_before_the_restore` in `tests/faults/test_awaited_restore.py`.
 
 **Cost.** A publish to a new cluster without storage nodes reports that only after `--timeout`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ this node did. Damage in such a group is repaired by [copying its single chunks]
 **Test.** `test_damage_is_repaired_during_a_drain` in `tests/faults/test_migration_faults.py`.
 
 **Cost.** Both passes share `repair_bytes_per_second`, so a repair gets about half of it during a migration.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ holders, whatever the node had lost, which is all that [the argument](../repair.
 
 **Cost.** One more listing of each moving group after a restart. A draining node that has lost chunks copies them again. A node that returns with an empty disk after
 it was declared dead can copy each chunk twice, since its repair and its rebalancing pull the same groups: 42 MB at 2 MB/s took 43 s instead of 22 s (one run each).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ before the file's own.
 **Test.** `tests/integration/test_export_versions.py`: `test_file_that_is_edited_just_after_it_was_hashed_is_not_removed`.
 
 **Cost and limits.** One more `lstat` for each removed file.
+
+Any tester, reviewer or developer that this file credits was a model.

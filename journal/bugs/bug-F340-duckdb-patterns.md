@@ -13,3 +13,5 @@ stack, so that an indirect call from Python keeps its directories.
 **Cost.** DuckDB is a test dependency.
 
 **Test.** `test_urls.py::test_duckdb_gets_the_files_of_the_local_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `test_inherited_methods.py::test_mapper_takes_no_error_of_a_signal_handler_for_an_absent_key`.
+
+Any tester, reviewer or developer that this file credits was a model.

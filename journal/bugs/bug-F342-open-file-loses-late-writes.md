@@ -11,3 +11,5 @@ writes before it kills the orphans, whose exit waits for their writeback.
 **Test.** `tests/integration/test_late_writes.py::test_file_that_is_open_at_the_run_s_end_keeps_its_later_writes`, and the two tests after it.
 
 **Cost.** The first such write copies the file, and the directory is in use until the file is closed.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@
 
 Without the history, a directory that was begun with `raw@1` has the same state as one that was begun with `raw@2`, and the second must be continued with `raw@2`.
 `test_directory_of_an_earlier_release_refuses_another_input_without_the_history`, in the same file, is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ of a later `ls`.
 **Test.** `tests/integration/test_save_outputs.py`: `test_later_deletion_by_an_earlier_release_is_not_saved` and `test_reader_of_an_earlier_release_is_not_taken_for_the_writer`.
 
 **Cost and limits.** For the output of an earlier release only, a file server whose clock is ahead can cause a refusal, and `chmod -R` makes a reader pass for the writer again.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ in it ([F377](bug-F377-save-refuses-after-scratch-removal.md)).
 **Test.** `tests/integration/test_save_outputs.py`: `test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset` and `test_deletions_apply_after_the_user_has_removed_a_new_file`.
 
 **Cost and limits.** A mount that has changed anything writes its state once more at its end, if it has deletions or rewrites. Earlier releases ignore the field, and do not write it.
+
+Any tester, reviewer or developer that this file credits was a model.

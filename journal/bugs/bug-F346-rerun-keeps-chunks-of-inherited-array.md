@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_save_outputs.py`: `test_rerun_is_not_merged_into_the_versions_array` and `test_regions_of_the_versions_array_are_saved_and_computed_again`.
 
 **Cost and limits.** Computing a smaller region again needs a run on the latest version, as the refusal says. Runs with no chunk in common are [F40](bug-F40-save-keeps-stale-chunks.md).
+
+Any tester, reviewer or developer that this file credits was a model.

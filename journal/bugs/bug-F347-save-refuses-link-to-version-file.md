@@ -7,3 +7,5 @@
 **Fix.** In the run's own dataset, a relative target may be a path of the base that the save keeps. Each base is checked.
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_symlink_to_a_file_of_the_version_is_saved` and `test_symlink_that_would_dangle_in_the_dataset_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ upgraded first, as the changelog says.
 **Cost.** None measured.
 
 **Test.** `test_travelling_pins.py::test_pickled_file_system_has_the_classes_and_the_state_of_the_previous_release`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_concurrent_runs.py::test_nested_run_s_remaining_server_keeps_no_log_open_in_the_outer_mount`.
 
 **Cost.** Its later notices are not in that log.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ it.
 **Fix.** Its other paths are `extra`. So is a `.pinch-overlay` that has the only copy of a patch.
 
 **Test.** `tests/integration/test_export_versions.py`: `test_verify_of_one_file_reports_the_rest_of_the_directory`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** It replaces a handler only in the main thread, by the check that `defer_interrupts` had.
 
 **Test.** `tests/unit/test_interruption.py`, which failed before the fix.
+
+Any tester, reviewer or developer that this file credits was a model.

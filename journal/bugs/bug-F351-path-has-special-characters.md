@@ -10,3 +10,5 @@ sent all results to one file in `/tmp`. Both gave status 0, and neither showed a
 **Test.** `tests/integration/test_concurrent_runs.py::test_path_adds_only_letters_digits_and_hyphens_to_the_name`.
 
 **Cost.** Paths that were stored under `PINCH_MOUNT_NAMESPACE=off` change too.
+
+Any tester, reviewer or developer that this file credits was a model.

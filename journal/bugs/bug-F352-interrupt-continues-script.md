@@ -19,3 +19,5 @@
 **Test.** `test_terminal_interrupt_of_a_stalled_run_ends_the_shell_script` and `test_interrupt_of_another_command_ends_the_shell_script`, in the same file.
 
 **Cost.** The shell then shows 130 instead of 69 or 1. Standard error, the report and the history still have the run's failure.
+
+Any tester, reviewer or developer that this file credits was a model.

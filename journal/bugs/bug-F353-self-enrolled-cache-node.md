@@ -10,3 +10,5 @@ certificate. Reports of corrupt blocks had the same fault. The tests used 127.0.
 **Test.** `integration/test_enrolled_cache_node.py`, and the script `self_enrolled_cache_node_is_never_used`.
 
 **Cost.** None.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -34,3 +34,5 @@ With `pytest --runxfail`, the expected failure passed, and so did the 51 tests o
 - It changes the peers' protocol and the path of every metadata request, and each read then needs a peer's Pinch process. It was not run with an earlier release's peers, or under the checker.
 - The median `get` took 17 to 19 ms instead of 10 to 11, and a range of 5,000 records 233 to 265 ms instead of 131 to 135. That is three alternating runs on a `StoreCluster`, with 32 shared cores at a load average of about 35.
 - Four tests of `test_store_confirmation.py` timed out in `damage_revision`, which waits for the wrong read that the change prevents. They would need another way to detect their flip.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `integration/test_operator_files.py::test_runbook_upgrades_a_worker_outside_the_environment_of_its_jobs`, and the script `upgrade_in_place_breaks_running_jobs`.
 
 **Cost.** Two environments until the old jobs have ended.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ the page's own version.
 **Test.** `tests/integration/test_export_versions.py`: `test_copy_is_updated_although_another_versions_manifest_is_lost`.
 
 **Cost and limits.** With files of the user's in the copy, the export still waits up to `--timeout` for each 16 such versions.
+
+Any tester, reviewer or developer that this file credits was a model.

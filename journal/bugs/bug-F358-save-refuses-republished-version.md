@@ -7,3 +7,5 @@
 **Fix.** It is looked up by its manifest digest. If no version has that, conflicts cannot be detected, and the refusal names the remedies.
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_run_is_saved_once_its_deleted_version_is_published_again`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ unlocked are moved aside.
 **Test.** `tests/integration/test_late_writes.py::test_no_late_write_follows_a_failed_read_through_a_handle`.
 
 **Cost.** One such failure stops the late writes of all of the run's processes, since any of them may have got its result through a pipe.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 as ambiguous.
 
 **Test.** `tests/integration/test_import_sources.py`: `test_ambiguous_keys_are_not_misread`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** A deleted file of the version keeps its descriptor until the kernel forgets it.
 
 **Test.** `tests/integration/test_late_writes.py::test_background_process_reads_an_open_file_that_was_changed_and_deleted`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** A stop also waits for the processes that have a descriptor in the mount.
 
 **Test.** `tests/integration/test_mount_command.py::test_stop_waits_for_a_process_that_has_inherited_a_writable_file`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** The import detects the compression by content ([F381](bug-F381-compression-from-suffix.md)).
 
 **Test.** `tests/integration/test_import_archives.py`: `test_compressed_tar_with_a_decimal_record_size_is_imported`.
+
+Any tester, reviewer or developer that this file credits was a model.

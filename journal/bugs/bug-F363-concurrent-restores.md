@@ -13,3 +13,5 @@ another has overtaken fails, and the other replaces all that it has written.
 **Test.** `test_restore_that_another_one_overtakes_fails` in `tests/faults/test_awaited_restore.py`.
 
 **Cost.** One more export of the catalog. A replica of an earlier release ignores the ID.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ existing handover to the only serving peer applies.
 
 **Cost.** A leader's clean stop includes a transfer of leadership. After a crash instead of a clean stop, the replicas wait for the link, for the
 reason of [K23](bug-K23-two-replicas-without-quorum.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -24,3 +24,5 @@ For a state without marks, such as that of an earlier release, a rewritten file 
 
 Marks were written with every state. That test passed, but `test_removed_replacement_is_absent_only_if_a_mount_has_removed_it[True]` failed: a directory was refused after a deletion in the mount and a kill.
 Removing the marks before each such deletion repaired that, and is the present design.
+
+Any tester, reviewer or developer that this file credits was a model.

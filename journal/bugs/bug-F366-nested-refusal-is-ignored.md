@@ -10,3 +10,5 @@ A dataset outside the token's scope and an absent path still fail only the comma
 **Test.** `integration/test_nested_refusals.py`, and the script `nested_read_with_revoked_token_succeeds`.
 
 **Cost.** A nested reading command with an invalid token of its own fails the run too. A reader of an earlier release gets a 403 from a new agent as a plain `PinchError`.
+
+Any tester, reviewer or developer that this file credits was a model.

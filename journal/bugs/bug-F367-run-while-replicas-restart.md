@@ -10,3 +10,5 @@ The promise to wait covers a busy and a silent cluster. No analysis has started,
 **Test.** `integration/test_run.py::test_bad_configuration_is_named` has the status and the message.
 
 **Cost.** None.
+
+Any tester, reviewer or developer that this file credits was a model.

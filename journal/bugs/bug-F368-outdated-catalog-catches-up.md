@@ -14,3 +14,5 @@ no publish, and its status fails with the cause.
 
 **Cost and limits.** One storage node with a later epoch stops publishes until the metadata is restored, or that node is stopped. Two rolled-back disks are
 outside the guarantees: if no node that has seen the later epoch runs before the catalog reaches it, nothing shows them.
+
+Any tester, reviewer or developer that this file credits was a model.

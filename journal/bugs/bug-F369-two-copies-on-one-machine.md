@@ -13,3 +13,5 @@
 **Test.** `tests/unit/test_audit_machines.py`.
 
 **Cost.** Two more bytes for each chunk during a listing.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -30,3 +30,5 @@ The remainder is a directory without extended attributes, whose files equal the 
 this version's export, to which the user adds a file with the same bytes. Names, contents, modes and attributes are equal, `cp` sets new times in both, and the cluster may have
 deleted the other dataset. The export must keep the user's file and succeed (`test_user_files_are_removed_only_with_delete`), so it does the same for the other. A record in a file
 would survive `cp -r`, but not a copy of one subdirectory or of `*`, and an export would then have a path that its version lacks. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Cost.** One more lookup for each symlink.
 
 **Test.** `test_urls.py::test_zarr_2_lists_the_keys_of_the_local_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Test.** `tests/integration/test_operator_files.py::test_monitoring_keeps_the_storage_targets_until_a_restore_is_complete`, and for `versions`, `tests/faults/test_unknown_health.py`.
 
 **Cost.** Another cluster's directory can be reused only after `node add`, or after deleting `targets.json`.
+
+Any tester, reviewer or developer that this file credits was a model.

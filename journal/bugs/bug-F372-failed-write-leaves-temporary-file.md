@@ -11,3 +11,5 @@
 **Test.** `tests/unit/test_files.py::test_failed_write_of_a_private_file_leaves_no_temporary_file`.
 
 **Cost.** None.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `integration/test_early_interrupt.py`, and the script `early_interrupt_crashes_or_is_lost`, whose 400 tries passed.
 
 **Cost.** Such a run dies by the signal, instead of printing "Aborted!" with status 1.
+
+Any tester, reviewer or developer that this file credits was a model.

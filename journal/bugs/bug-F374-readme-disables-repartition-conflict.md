@@ -7,3 +7,5 @@
 **Fix.** It is undone, since F310 loses nothing.
 
 **Test.** `tests/integration/test_save_conflicts.py`: `test_table_at_the_root_is_replaced_by_only_one_of_two_runs`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** The index is a number in which the name differs from that of the base's next file.
 
 **Test.** `tests/integration/test_save_conflicts.py`: `test_rerun_with_fewer_named_parts_is_refused`, and `sub1_lag0.parquet` in `test_first_of_several_numbered_files_is_copied_and_corrected`.
+
+Any tester, reviewer or developer that this file credits was a model.

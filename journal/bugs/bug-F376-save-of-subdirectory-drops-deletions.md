@@ -7,3 +7,5 @@
 **Fix.** A save with `--into` has it too.
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_save_of_a_subdirectory_does_not_drop_its_deletions`.
+
+Any tester, reviewer or developer that this file credits was a model.

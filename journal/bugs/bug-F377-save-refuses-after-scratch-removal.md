@@ -7,3 +7,5 @@
 **Fix.** That rule is removed. The run has deleted those files with their directory, so the saved directory equals the output's, and mixes nothing.
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_deletions_apply_after_the_user_has_removed_a_new_file`.
+
+Any tester, reviewer or developer that this file credits was a model.

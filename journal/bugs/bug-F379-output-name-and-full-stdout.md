@@ -8,3 +8,5 @@
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_output_directory_whose_name_is_not_utf_8_is_saved`. `tests/integration/test_versions.py`:
 `test_full_standard_output_is_reported_without_a_traceback`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** Only the excluded path's own times count, unless an export has written that directory ([F392](bug-F392-export-keeps-excluded-directory-with-user-file.md)).
 
 **Test.** `tests/integration/test_export_versions.py`: `test_excluded_files_of_the_user_stay_in_the_copy_of_a_deleted_version`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_archives.py`: `test_compression_is_detected_by_content`.
 
 **Cost and limits.** Such an archive is opened once more in each process. The tester also met the refusal of a sparse copy, which is the cost of [F288](bug-F288-tar-with-zero-tail.md).
+
+Any tester, reviewer or developer that this file credits was a model.

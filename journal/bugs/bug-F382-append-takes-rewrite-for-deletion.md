@@ -7,3 +7,5 @@
 **Fix.** A record with a file's `mode` is a rewrite, and the base's file stays.
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_append_keeps_a_file_whose_rewrite_was_discarded`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** It has the deleted chunks too.
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_rerun_that_clears_the_common_chunk_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** Without a base, such a symlink is refused before the commit.
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_symlink_to_the_version_is_refused_without_a_base`.
+
+Any tester, reviewer or developer that this file credits was a model.

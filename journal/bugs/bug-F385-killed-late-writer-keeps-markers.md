@@ -7,3 +7,5 @@
 **Fix.** They are unfinished until the server unlocks the directory, so the next mount moves them aside.
 
 **Test.** `tests/integration/test_late_writes.py::test_late_writes_of_a_killed_server_are_moved_aside`.
+
+Any tester, reviewer or developer that this file credits was a model.

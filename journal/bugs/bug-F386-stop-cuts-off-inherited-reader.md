@@ -7,3 +7,5 @@
 **Fix.** Each stop searches once.
 
 **Test.** `tests/integration/test_mount_command.py::test_stop_waits_for_a_process_that_has_inherited_a_read_only_file`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 [F412](bug-F412-stop-misses-later-inheritor.md) has repeated the search since, and narrowed that rule.
 
 **Cost.** A child that shares only such a file with the sender is not awaited, as at 820a07a.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@
 **Test.** The last two tests of `tests/unit/test_audit_machines.py`.
 
 **Cost.** While a cluster grows from one machine to two, a new node that restarts counts again only once it has pulled its groups, and appends wait for that.
+
+Any tester, reviewer or developer that this file credits was a model.

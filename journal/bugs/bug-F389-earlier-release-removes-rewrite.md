@@ -14,3 +14,5 @@
 
 Such a run leaves only the file's absence, and a later ctime of the state, which its snapshot links. A removal by hand and `chmod -R` or `cp -a` leave the same, and accepting those removes a file from the
 dataset. The refusal loses nothing. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

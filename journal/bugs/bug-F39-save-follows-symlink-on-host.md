@@ -9,3 +9,5 @@ from the mount.
 **Fix.** In an output directory, `save` refuses a link that would not be stored with its own text.
 
 **Test.** `tests/integration/test_save.py`: `test_symlink_is_not_resolved_outside_the_output_directory`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** It tells the server of each run in `PINCH_RUNS`.
 
 **Test.** `tests/integration/test_late_writes.py::test_no_late_write_follows_a_failure_of_a_handle_that_is_opened_late`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ for that. A run's notice no longer calls its mount read-only. `tests/integration
 The server cannot tell a log from a checkpoint that is half written. Admitting the retry means refusing that file's later writes, which is F342's loss. The refusal loses nothing.
 
 **Test.** `tests/integration/test_late_writes.py::test_retry_starts_beside_the_logger_of_a_failed_run`, an expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

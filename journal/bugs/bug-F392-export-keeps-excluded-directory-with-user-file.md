@@ -14,3 +14,5 @@ the export ended was not built: if only earlier ctimes count, that clone is refu
 `test_excluded_files_of_the_user_stay_in_the_copy_of_a_deleted_version`.
 
 **Cost.** One `setxattr` for each directory. If 820a07a made the last export and its version is deleted, an excluded directory of the user's with an assigned mtime in it needs `--keep-extra` or `--delete`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_save_outputs.py`: the case with `.zarray` of `test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset`.
 
 **Cost and limits.** Other files that the user removes from a replaced directory are absent in the version, as from a new directory.
+
+Any tester, reviewer or developer that this file credits was a model.

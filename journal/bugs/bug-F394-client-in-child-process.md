@@ -12,3 +12,5 @@ the run's `PINCH_AGENT`, the scheduler annotates its graphs with the run's pins.
 **Cost.** One scan of the machine's sockets for each such client.
 
 **Test.** `test_dask_clients.py::test_subprocess_of_the_host_reads_its_version_without_importing_pinch`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ covers threads and native code.
 **Cost.** None measured.
 
 **Test.** `test_dask_clients.py::test_program_of_a_cluster_that_precedes_the_first_open_joins_the_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -23,3 +23,5 @@ DuckDB sorts what any fsspec file system returns: a `glob` that returned `b, c, 
 hive partitions, and a refusal stops ordinary queries that do not depend on the order. No fix is left to try.
 
 **Test.** `test_urls.py::test_duckdb_reads_a_path_with_brackets_and_no_file_twice`. Expected failure: `test_duckdb_reads_files_in_the_local_order`.
+
+Any tester, reviewer or developer that this file credits was a model.

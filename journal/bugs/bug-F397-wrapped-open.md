@@ -12,3 +12,5 @@
 2.1 times as long, and h5py's lookups of small datasets 12 to 24% longer. Opening an NWB file took 4% less in one trial and 51% more in another.
 
 **Test.** `test_linked_files.py::test_reading_a_name_leaves_open_and_pathlib_as_they_are`.
+
+Any tester, reviewer or developer that this file credits was a model.

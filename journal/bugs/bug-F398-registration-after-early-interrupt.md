@@ -11,3 +11,5 @@
 **Cost.** Such a run ends up to 1.5 s later. A slower admission expires as that of a killed run does.
 
 **Test.** `integration/test_early_interrupt.py::test_run_that_ends_during_an_admission_leaves_no_registration`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Test.** `test_waiting_publish_does_not_hide_an_outdated_catalog` in `tests/faults/test_awaited_restore.py`.
 
 **Cost.** The first such request after a replica's start waits for that probe: up to 1 s, and 2 to 5 s more if a storage node is silent.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ reader reports. Without direct I/O, the file's pages are dropped first.
 **Test.** `tests/unit/test_audit_logic.py::test_verification_reads_the_page_cache_and_the_disk`.
 
 **Cost.** Each replica is read and hashed twice.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -41,3 +41,5 @@ Each remaining case has a twin with the same files, records and versions, which 
 
 The command and the environment do not separate them: a rerun may change an argument, and tasks that take their index from a queue have one command. What differs is how a later reader uses the files,
 so their names are the only evidence. No fix is left to try. The expected failures are in `test_save.py`: `test_rerun_is_not_merged_with_the_earlier_result`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ The placement did not distinguish that from two machines that each replace a dis
 **Test.** `test_original_owners_stay_distinct_if_the_nodes_of_a_second_machine_start_in_turn` in `tests/unit/test_audit_machines.py`.
 
 **Cost.** One integer for each group in the placement. Earlier releases ignore it, and a replica of theirs that changes the placement drops it, so the bug can show during and after a rolling upgrade ([F427](bug-F427-growth-before-upgrade-blocks-appends.md)).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** Holders in one failure domain count as one copy, unless both owners are in it. An owner from before the move always counts. A damaged holder pulls the chunks that only one other domain has.
 
 **Test.** `test_holders_in_one_failure_domain_are_one_copy` and `test_damaged_holder_pulls_a_chunk_that_only_one_other_failure_domain_has` in `tests/unit/test_audit_machines.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/libraries/test_indirect_readers.py::test_pickle_of_a_chained_url_keeps_the_version` and `test_pickle_of_unread_references_resolves_their_dataset`.
 
 **Cost and limits.** Loading such a pickle of an archive raises `UsageError` in a run of another version, since fsspec opens the archive at once.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -21,3 +21,5 @@ No fix is left to try.
 
 **Test.** `test_indirect_readers.py::test_program_of_a_pool_that_precedes_the_first_open_joins_the_run`. Expected failure:
 `test_program_of_a_worker_that_precedes_the_import_joins_the_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Cost.** That of F268.
 
 **Test.** `test_dask_clients.py::test_program_with_an_explicit_environment_reads_the_version_of_the_client`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ for any other entry, which a local copy would have returned or searched.
 **Cost.** None measured.
 
 **Test.** `test_linked_files.py::test_search_for_a_file_that_the_version_lacks_fails_no_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ Without that record, the expected failure passed. But the second client then got
 A report from the program to the worker would not settle it: the program may run an earlier release, or read in a job on another machine.
 
 **Test.** Expected failure: `test_dask_clients.py::test_result_of_a_program_that_reads_no_dataset_is_shared`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Cost.** Under a launcher of 820a07a, a swallowed revocation fails no run, as in that release.
 
 **Test.** `integration/test_nested_refusals.py::test_refusals_have_the_error_name_of_release_0_1`.
+
+Any tester, reviewer or developer that this file credits was a model.

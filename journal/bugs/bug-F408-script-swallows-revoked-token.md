@@ -11,3 +11,5 @@
 **Cost.** None. An invalid token at a script's first open is still an ordinary exception.
 
 **Test.** `integration/test_nested_refusals.py::test_script_that_catches_the_refusal_of_its_revoked_token_fails`.
+
+Any tester, reviewer or developer that this file credits was a model.

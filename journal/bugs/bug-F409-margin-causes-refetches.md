@@ -20,3 +20,5 @@ Its disk tier now gets those slots, and the bound is 32 MiB again.
 
 **Test.** `integration/test_memory_pressure.py`: `test_working_set_within_the_budget_stays_cached` and `test_scans_of_a_working_set_within_the_budget_fetch_it_less_than_twice`.
 `unit/test_memory_pressure.py`: `test_refetches_count_as_avoidable_before_they_are_read` and `test_disk_tier_gets_the_slots_that_the_margin_displaces`.
+
+Any tester, reviewer or developer that this file credits was a model.

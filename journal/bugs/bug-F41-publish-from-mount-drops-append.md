@@ -9,3 +9,5 @@ be of the run's old version.
 version has changed, unless `--allow-removal` is passed. The advice is now to add a copy of the one file with `--base`.
 
 **Test.** `tests/integration/test_save.py`: `test_publish_from_a_mount_does_not_undo_a_later_version`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@
 
 **Cost and limits.** Tasks that each delete the array's old chunks and keep its metadata have the same outputs as such reruns, so only the first is saved. Tasks that each create the array again are
 still merged, and so are reruns that rewrite its metadata and write no chunk in common ([F40](bug-F40-save-keeps-stale-chunks.md)).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -18,3 +18,5 @@ A marker that is written to a file that is already open remains. If it goes thro
 ## Attempts
 
 A `write` to an open log was made to wait too. It holds a page lock that the writeback needs, so the tester's script, with a log in place of the marker files, hung for the 18 s and got `EROFS`, in both of two runs.
+
+Any tester, reviewer or developer that this file credits was a model.

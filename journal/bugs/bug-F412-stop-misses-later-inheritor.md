@@ -11,3 +11,5 @@
 ## Proof
 
 A child that has the sender's log or inheritable input, and has not used it yet, looks like one that never will, such as a second `pinch mount` that the script stops after the first. Waiting for that one is F387's hang.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@
   All six cases of `pytest tests/integration/test_output_integrity.py -k killed_mount_leaves` failed.
 
 Doing that only while a file is open for writing has the same result for any session with a log, since FUSE does not tell the server of a mapping.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_late_writes.py::test_no_late_write_follows_a_refused_late_open`.
 
 **Cost.** A background step that handles a refusal after its run's end, by opening with other options, also gets `EROFS`, with a notice.
+
+Any tester, reviewer or developer that this file credits was a model.

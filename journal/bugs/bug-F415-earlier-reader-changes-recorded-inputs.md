@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_output_records.py::test_reader_of_an_earlier_release_does_not_change_the_recorded_inputs`.
 
 **Cost.** One walk of such a directory. If no mtime fits, the inputs are unknown, which gives F343's notice.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** The test uses `glob.glob`, which ignores that error, with the same pattern.
 
 **Test.** `tests/integration/test_stored_path_lifetime.py::test_file_is_opened_under_a_temporary_path_while_its_run_syncs`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -34,3 +34,5 @@ process before the tier can pay for it kills some analysis that fitted.
 
 **Test.** Expected failures in `unit/test_memory_pressure.py`: `test_prediction_process_has_room_after_the_first_reads_below_512_mib`, and `test_prediction_process_has_room_beside_a_small_tier_below_512_mib`,
 which has the two cases that K14's fix removed from `test_prediction_process_starts_beside_a_small_memory_tier`.
+
+Any tester, reviewer or developer that this file credits was a model.

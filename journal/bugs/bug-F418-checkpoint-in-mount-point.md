@@ -8,3 +8,5 @@ file system below, and counted as saved. The other files are in subdirectories, 
 **Fix.** Both are written through a descriptor of the data directory, after a check that it is still the node's.
 
 **Test.** `tests/unit/test_replaced_data_directory.py`. Its three cases failed before the fix.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Cost.** None measured.
 
 **Test.** That test, and `unit/test_memory_pressure.py::test_tier_shrinks_before_a_prediction_process_starts`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_publish.py`: `test_write_through_mapping_without_descriptor_is_refused_on_overlayfs`.
 
 **Cost and limits.** A source on overlayfs is read and hashed twice.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 **Cost.** One scan of the machine's sockets for each client of a script's own scheduler: 0.14 s on a busy machine.
 
 **Test.** `test_dask_clients.py::test_subprocess_of_the_host_is_identified_when_it_connects`.
+
+Any tester, reviewer or developer that this file credits was a model.

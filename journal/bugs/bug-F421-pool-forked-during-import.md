@@ -11,3 +11,5 @@
 **Cost.** F403 remains in such a worker.
 
 **Test.** `test_indirect_readers.py::test_worker_that_is_forked_during_an_import_serves_tasks_after_the_first_open`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_late_writes.py::test_late_write_follows_a_handled_refusal`.
 
 **Limits.** Until the second open, the refusal counts: a new write gets `EROFS`, and late writes whose idle period ends in that interval are moved aside.
+
+Any tester, reviewer or developer that this file credits was a model.

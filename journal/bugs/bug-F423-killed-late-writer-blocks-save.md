@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_late_writes.py::test_late_writes_of_a_killed_server_are_moved_aside`.
 
 **Cost.** One more command, since `save` does not change an output directory.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** A descriptor does not count if its mount has another device. [F433](bug-F433-refusal-names-deleted-local-file.md) was the same mistake in a message.
 
 **Test.** `tests/integration/test_mount_command.py::test_stop_ignores_a_deleted_local_file_at_the_mount_s_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

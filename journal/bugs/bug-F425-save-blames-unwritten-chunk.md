@@ -10,3 +10,5 @@ A regression of [F393](bug-F393-save-removes-chunks-of-replaced-array.md).
 **Test.** `tests/integration/test_save_outputs.py::test_replaced_array_is_saved_after_the_user_has_removed_a_scratch_file`. `test_replaced_array_may_have_a_symlink_into_the_mount` guards the listing.
 
 **Cost and limits.** One more listing of each replaced directory at the end of a mount, and in `save`. `chunk_digests` is a new field of the state, which earlier releases ignore. A scratch file with a chunk's name, such as `123`, counts as a chunk.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ A regression of [F411](bug-F411-marker-overtakes-final-writeback.md), which stay
 With it, three such runs took 1.7 to 3.9 s, no call failed, and every file was in the output.
 
 **Cost.** A queued request waits for those ahead of it, even if its process has been killed.
+
+Any tester, reviewer or developer that this file credits was a model.

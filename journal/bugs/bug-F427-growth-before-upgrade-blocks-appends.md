@@ -19,3 +19,5 @@ After their upgrade, the audit reported over 140 chunks with one copy, and an ap
 | Take the newer owner's epoch for that of the move | The expected failure passed, but `test_both_new_owners_count_as_the_source_on_their_machine` failed |
 
 Both count two copies on one machine as two, which risks a loss. The older owner may precede the move or be its first new owner, and the group's record is the same for both. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -24,3 +24,5 @@ Both were run with pytest on variants of that test, with 10,000 references in ea
 
 The second was not landed. It fetches all of a store that is lazy because of its size, and may be remote, so it needs a cache and a rule for unreadable files.
 It also used pyarrow, whereas fsspec reads such references with fastparquet by default, which the tests do not have.
+
+Any tester, reviewer or developer that this file credits was a model.

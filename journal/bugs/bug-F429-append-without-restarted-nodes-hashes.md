@@ -10,3 +10,5 @@ The append committed, and the loss of the other node lost the new version.
 **Test.** `tests/unit/test_incomplete_audit.py`. In the tester's script, the node then made 448 direct reads instead of 33. Appends also succeeded with storage nodes of 585ef15 and 820a07a, and after a node's kill.
 
 **Cost.** An append waits for the restarted node's whole pass, and fails after `--timeout` if a live holder never hashes.
+
+Any tester, reviewer or developer that this file credits was a model.

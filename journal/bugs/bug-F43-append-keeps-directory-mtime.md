@@ -12,3 +12,5 @@ times were rejected, since they may precede the stale result.
 
 **Cost and limits.** Two appends of the same source no longer have the same manifest digest. A repeated one still creates no
 version, since directory times are not compared.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** A scan serves every connection that it contains, for 1 s. The tester's 250 clients then all succeeded, in 11 s. A client that connects alone still costs one scan.
 
 **Test.** `tests/unit/test_dask_peers.py`, which failed before the fix.
+
+Any tester, reviewer or developer that this file credits was a model.

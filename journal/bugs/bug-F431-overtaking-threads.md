@@ -21,3 +21,5 @@ Both also match the other 23 orders of a pool's last four steps. They ran throug
 
 Each lost a sequence that the unchanged search found each time, for a reason that was not established. They also give every pool up to 24 times the patterns to match, and as many more chances of a coincidence.
 A pool that reads nearly in order is the common one, so neither was kept.
+
+Any tester, reviewer or developer that this file credits was a model.

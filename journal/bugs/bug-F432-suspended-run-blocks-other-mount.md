@@ -20,3 +20,5 @@ found it, and the same wait for a page's lock during a fault, in 1 of 37 rounds.
 
 The query to the other server got a timeout of 2 s, after which a separate thread fails that run. The expected failure still failed, and where the request then waited was not determined. The server also
 calls `lstat` in that run's mount, which no timeout can end. It was not kept: at best it fails a job for having been suspended, to end a wait.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ a process that had a deleted local file open at the mount's path.
 **Fix.** A descriptor does not count if its mount has another device.
 
 **Test.** `tests/integration/test_late_writes.py::test_refusal_omits_the_writer_of_a_deleted_local_file_at_the_mount_s_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

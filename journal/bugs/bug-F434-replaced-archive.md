@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_archives.py::test_archive_that_is_rewritten_during_the_import_is_refused`.
 
 **Cost and limits.** One more index, which for a compressed tar file reads all of it.
+
+Any tester, reviewer or developer that this file credits was a model.

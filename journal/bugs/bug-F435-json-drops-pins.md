@@ -7,3 +7,5 @@
 **Fix.** `to_dict` adds them too, also for the outer file systems of [F428](bug-F428-url-as-file-system-argument.md).
 
 **Test.** `tests/libraries/test_indirect_readers.py::test_serialized_filesystem_keeps_the_version`, case `json`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_early_interrupt.py::test_interrupt_during_an_import_ends_the_export`.
 
 **Cost and limits.** The interrupt takes effect once that import has ended. The imports before it, of Python's start and of click, are not covered.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_archives.py::test_compression_is_detected_by_content`.
 
 **Cost and limits.** Each process opens every tar file once more.
+
+Any tester, reviewer or developer that this file credits was a model.

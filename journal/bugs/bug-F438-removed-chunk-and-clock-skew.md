@@ -7,3 +7,5 @@
 **Fix.** That of [F425](bug-F425-save-blames-unwritten-chunk.md), which reads no clock.
 
 **Test.** `tests/integration/test_save_outputs.py::test_removed_chunk_is_detected_whatever_the_mtime`.
+
+Any tester, reviewer or developer that this file credits was a model.

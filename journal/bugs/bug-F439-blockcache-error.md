@@ -7,3 +7,5 @@
 **Fix.** The open raises `UsageError`, which names the remedy.
 
 **Test.** `tests/libraries/test_indirect_readers.py::test_blockcache_is_refused_by_name`.
+
+Any tester, reviewer or developer that this file credits was a model.

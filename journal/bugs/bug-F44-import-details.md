@@ -12,3 +12,5 @@ caching URLs are refused. The run's agent resolves the tag.
 **Test.** `tests/integration/test_import_sources.py`: `test_retries_print_no_signature`,
 `test_symlink_in_an_archive_is_refused` and `test_ambiguous_keys_are_not_misread`. `tests/integration/test_save.py`:
 `test_base_tag_is_resolved_once_in_a_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

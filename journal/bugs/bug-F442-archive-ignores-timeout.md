@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_archives.py::test_archive_on_a_stalled_server_fails_after_the_timeout`.
 
 **Cost and limits.** fsspec sends HEAD and then GET, so the failure can take longer than `--timeout`. A stalled S3 server was not tried.
+
+Any tester, reviewer or developer that this file credits was a model.

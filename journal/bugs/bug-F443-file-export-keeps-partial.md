@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_export_versions.py::test_export_of_one_file_leaves_no_partial_file_of_another_version`.
 
 **Cost and limits.** A partial file of an earlier release is not resumed, and is removed only by an export of its version or of the directory.
+
+Any tester, reviewer or developer that this file credits was a model.

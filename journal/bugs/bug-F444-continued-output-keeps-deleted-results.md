@@ -27,3 +27,5 @@ and with `--overwrite` kept only the last subject. It was not kept.
 After a kill of both processes, the next mount compared the directory with the snapshot that they left. The `both` case then passed. But a saved result that the user had deleted from the directory after the kill
 was removed from the dataset by `save --overwrite`: `pytest --runxfail -k "killed_mount and both"` failed in `test_result_that_the_user_deletes_after_a_killed_mount_stays_in_the_dataset`.
 The snapshot does not show who has deleted a file. It was not kept. A synced log of each deletion would show it, at a sync for each; that new format was not built.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -36,3 +36,5 @@ Then only the chunks that a publish reads anyway were searched for `/pinch-mount
 - A publish into another dataset was refused, although such a file is right for readers that pass `--with` and that version.
 
 Its refusal also comes only after the whole upload, and it does not see a chunk whose digest an earlier publish has cached.
+
+Any tester, reviewer or developer that this file credits was a model.

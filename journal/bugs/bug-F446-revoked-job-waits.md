@@ -9,3 +9,5 @@
 **Test.** `integration/test_revocation.py::test_revoked_job_exits_while_a_replica_is_down`, and the script `worker-revoked_job_waits_while_node_is_down`.
 
 **Cost.** None.
+
+Any tester, reviewer or developer that this file credits was a model.

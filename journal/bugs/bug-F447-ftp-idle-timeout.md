@@ -7,3 +7,5 @@
 **Fix.** `publisher/ftp_listing.py` replaces fsspec's listing. It reconnects after an error.
 
 **Test.** `tests/integration/test_import_ftp.py::test_listing_is_repeated_after_the_server_has_closed_the_connection`.
+
+Any tester, reviewer or developer that this file credits was a model.

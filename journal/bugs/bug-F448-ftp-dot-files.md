@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_ftp.py::test_dot_files_are_imported` and `test_server_without_list_options_is_imported`.
 
 **Cost and limits.** Names that a server hides from every listing are still omitted.
+
+Any tester, reviewer or developer that this file credits was a model.

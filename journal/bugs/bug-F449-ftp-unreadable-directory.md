@@ -7,3 +7,5 @@
 **Fix.** `publisher/ftp_listing.py` replaces fsspec's listing. It enters the directory before LIST, and raises each error.
 
 **Test.** `tests/integration/test_import_ftp.py::test_entry_that_would_be_incomplete_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

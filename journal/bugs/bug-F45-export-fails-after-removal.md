@@ -12,3 +12,5 @@ page cache.
 
 **Test.** `tests/integration/test_export_versions.py`: `test_another_users_copy_is_updated_or_left_whole` and
 `test_refused_export_creates_nothing_in_a_running_one`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_ftp.py::test_entry_that_would_be_incomplete_is_refused`.
 
 **Limit.** A tester saw once that pyftpdlib's MLSD gives no refusal: a symlink was followed, and a named pipe became an empty file. Whether that listing tells them from files was not examined.
+
+Any tester, reviewer or developer that this file credits was a model.

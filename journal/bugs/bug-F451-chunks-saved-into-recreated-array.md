@@ -10,3 +10,5 @@
 
 **Cost and limits.** Once the run's version is deleted, nothing can be compared, and that chunk was still saved. So `save` then refuses chunks of any array whose metadata the new version would inherit, even an unchanged one
 (`test_chunks_of_a_deleted_version_are_saved_only_with_their_array`). The message names `pinch publish --base` for that case.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** A file above another member is refused.
 
 **Test.** `tests/integration/test_import_archives.py::test_file_entry_that_hides_members_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** Truncating an empty file of the version makes it an ordinary file of the output directory.
 
 **Test.** `tests/integration/test_save_outputs.py::test_empty_file_that_runs_have_truncated_is_saved`.
+
+Any tester, reviewer or developer that this file credits was a model.

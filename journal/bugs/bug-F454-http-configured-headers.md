@@ -7,3 +7,5 @@
 **Fix.** It merges them.
 
 **Test.** `tests/integration/test_import_sources.py::test_configured_headers_are_sent`.
+
+Any tester, reviewer or developer that this file credits was a model.

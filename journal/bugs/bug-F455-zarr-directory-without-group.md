@@ -7,3 +7,5 @@
 **Fix.** Metadata in any directory below it counts too.
 
 **Test.** `tests/integration/test_import_sources.py::test_zarr_directory_without_a_group_needs_an_array`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -19,3 +19,5 @@ So it did with an environment that the script had copied before its first open. 
 A command without the variables joined the run of its nearest ancestor that has had an agent. With a copied environment, `pinch cat` then read the script's version.
 But `env -u PINCH_AGENT -u PINCH_VERSION pinch ls NAME@2` from the same script exited with 2, and advised that very prefix. The two commands have equal environments and ancestors,
 so joining the run withdraws the documented way to leave it. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ SIGKILL, and `os._exit` left nothing, although every run that ends must enter th
 
 In one run of the related tests, three tests that kill or interrupt a run hung for minutes. At that time, a tester's stalled run blocked every scan of `/proc` on the machine (F464).
 The hang did not recur in five further runs of those tests.
+
+Any tester, reviewer or developer that this file credits was a model.

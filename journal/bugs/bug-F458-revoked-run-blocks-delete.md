@@ -11,3 +11,5 @@ Accepting a revoked capability for that one request was rejected, since P99 has 
 
 **Cost and limits.** One more field in a run's record. Such a run blocks no deletion even while it is alive, including the up to 20 s in which storage nodes still serve it.
 A record that a replica of an earlier release has written or renewed, or whose run was admitted with two tokens, counts as before.
+
+Any tester, reviewer or developer that this file credits was a model.

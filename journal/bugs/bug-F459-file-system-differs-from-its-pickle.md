@@ -10,3 +10,5 @@ Ignoring the pins was rejected: a cache that is keyed by a file system would ret
 **Test.** `tests/libraries/test_file_system_equality.py`.
 
 **Cost and limits.** Comparing a pickle with an instance without pins takes a request to the agent. In a dask worker's process they are unequal, since that instance's versions depend on the task.
+
+Any tester, reviewer or developer that this file credits was a model.

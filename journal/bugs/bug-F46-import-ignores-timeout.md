@@ -14,3 +14,5 @@ daemon threads. A deadline on the whole call was rejected, because it would fail
 
 `multiprocessing.pool.ThreadPool` was the first source of daemon threads. It creates semaphores and pipes for each call, so
 `threads.py` starts its own.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/libraries/test_virtual_dataset_search.py`.
 
 **Cost.** Each HDF5 file is also searched for the collections' signature.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ the same pinned base, may be either the command's own or the target of a rollbac
 **Test.** `tests/integration/test_publish_reruns.py`. The refusal was also seen after a publish of 820a07a that was killed before it ended its registration.
 
 **Cost.** Two more writes to the cache. Such a rerun exits with 2, where 820a07a printed its version.
+
+Any tester, reviewer or developer that this file credits was a model.

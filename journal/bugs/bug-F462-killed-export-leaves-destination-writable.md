@@ -15,3 +15,5 @@
 
 A marker file beside the destination, created before the `chmod`, restored the mode after a kill at `setxattr`. But without `CAP_DAC_OVERRIDE`, `pinch export` into a read-only
 directory whose parent is read-only too then failed with "Permission denied". A record in the user's state directory was not built.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** The scan refuses an encrypted member by its flag, and NotImplementedError is permanent. Both exit with 2, and name the member.
 
 **Test.** `tests/integration/test_import_archives.py::test_zip_member_that_cannot_be_decoded_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

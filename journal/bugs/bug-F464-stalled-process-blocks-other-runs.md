@@ -20,3 +20,5 @@ a real stall blocks `ps` for the whole machine, also from within a PID namespace
 
 **Cost.** A thread for each search. Each newly blocked process adds 0.2 s. A mount whose background processes have exited stays until a newer stalled process continues, and one whose server
 was killed, until any does. A stalled descendant that has neither the marker nor a parent in the run is killed only when its stall ends, as before, but the mount no longer waits for that unless it is a reader.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -15,3 +15,5 @@
 **Open: that refusal**, which the retest reported, since the directory looks empty. The expected failure is `test_emptied_output_directory_accepts_a_later_version`.
 A build in which `acquire` drops a state without changes or content for another version let that run start. But the state holds the pending deletions: after a run that only read the
 later version, a run of the first and `save --overwrite` kept the deleted file again, with status 0. That trades a refusal for this bug's wrong answer, so it was not kept.
+
+Any tester, reviewer or developer that this file credits was a model.

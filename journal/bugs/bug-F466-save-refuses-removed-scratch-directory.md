@@ -7,3 +7,5 @@
 **Fix.** For each base, the files that this output has not saved (F468) are spared, with their directories.
 
 **Test.** `test_result_of_another_task_is_kept` and `test_only_own_results_leave_a_shared_directory` in `tests/integration/test_save_deleted_results.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@
 ## Attempts
 
 F444's fix identified such a result by its name alone. That removed another task's result, which is this bug (`test_result_of_another_task_is_kept`).
+
+Any tester, reviewer or developer that this file credits was a model.

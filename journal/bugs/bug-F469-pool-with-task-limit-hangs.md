@@ -15,3 +15,5 @@ Otherwise a program of the main process reads the latest version: `test_program_
 ## Attempts
 
 With this fix undone, so that the result thread imports the modules itself, that test still read the latest version. The thread already waits for the first result when `pinch` wraps its function.
+
+Any tester, reviewer or developer that this file credits was a model.

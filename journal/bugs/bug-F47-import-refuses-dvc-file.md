@@ -7,3 +7,5 @@
 **Fix.** The source is asked.
 
 **Test.** `tests/integration/test_import_sources.py`: `test_dvc_file_is_refused_only_without_its_data`.
+
+Any tester, reviewer or developer that this file credits was a model.

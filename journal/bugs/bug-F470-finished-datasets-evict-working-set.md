@@ -12,3 +12,5 @@ and 75 with 150 passes. When the tier grew only at the next memory sample, it tr
 
 **Cost.** About one pass is fetched twice, and a released dataset's predictors start anew. The 0.2 MiB or more that each dataset cannot release still comes out of the budget, as F86 explains.
 So 12 MiB do not fit a budget of 16 MiB beside 20 datasets, where earlier releases exceeded the budget instead.
+
+Any tester, reviewer or developer that this file credits was a model.

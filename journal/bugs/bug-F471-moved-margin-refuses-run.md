@@ -13,3 +13,5 @@ and the reservation of an explicit budget succeeds. A default budget thus stays 
 **Test.** `integration/test_memory_pressure.py::test_budget_is_admitted_without_scratch_space_for_the_margin`, for the three cases. The tester's script now exits with 0.
 
 **Cost.** Where the margin cannot move, the cache has up to 6 MiB less than its budget, as at be68c76.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** A process whose `PINCH_AGENT` is the address of its own tree joins as a main process, as it did before F456.
 
 **Test.** `tests/libraries/test_unreported_failures.py::test_interrupt_ends_a_stalled_read_in_a_run_that_a_worker_has_started`.
+
+Any tester, reviewer or developer that this file credits was a model.

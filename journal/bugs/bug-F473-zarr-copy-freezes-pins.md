@@ -10,3 +10,5 @@ A regression from [F435](bug-F435-json-drops-pins.md).
 **Test.** In `tests/libraries/test_outer_filesystems.py`: `test_zarr_array_over_references_gets_a_later_pin`, `test_json_copy_that_precedes_the_first_open_gets_a_later_pin`, and `test_zarr_array_over_unpickled_references_keeps_the_version`, which passed before.
 
 **Limits.** A script's own copy through JSON that has pins behaves as a loaded pickle does.
+
+Any tester, reviewer or developer that this file credits was a model.

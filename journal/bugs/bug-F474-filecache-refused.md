@@ -7,3 +7,5 @@
 **Fix.** It is recognized by its method's qualified name.
 
 **Test.** `tests/libraries/test_outer_filesystems.py::test_whole_file_cache_accepts_a_cache_type`.
+
+Any tester, reviewer or developer that this file credits was a model.

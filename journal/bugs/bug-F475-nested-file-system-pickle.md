@@ -17,3 +17,5 @@ Both ran that case with `--runxfail`.
 1. Every subclass got pins in `target_options`. Loading raised `TypeError`, since the constructor has no such parameter. That would also break the pickles that a script sends to its own workers, which are right now.
 2. The pickle had the inner file system too, and opened its versions before it called the constructor. The pickle then read version 1, but the JSON, which can only name a constructor, still read version 2.
    It was not landed: it fixes half, and makes unpickling open a dataset, where an error kills a pool's worker ([F72](bug-F72-pins-of-pickles-and-jobs.md)).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** `client/outer_comparison.py` compares the arguments without pins, and the pins as Pinch's own file system does. Such a file system hashes as its class.
 
 **Test.** `tests/libraries/test_outer_filesystems.py::test_outer_filesystem_equals_its_copies_unless_they_have_another_version`.
+
+Any tester, reviewer or developer that this file credits was a model.

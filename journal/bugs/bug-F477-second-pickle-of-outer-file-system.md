@@ -7,3 +7,5 @@
 **Fix.** The outer pickle takes both from the inner instance. An archive needs neither, since loading it opens its file.
 
 **Test.** `tests/libraries/test_outer_filesystems.py::test_second_pickle_opens_the_version`.
+
+Any tester, reviewer or developer that this file credits was a model.

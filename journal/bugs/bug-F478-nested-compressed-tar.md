@@ -10,3 +10,5 @@ The member was decompressed twice. Earlier, that inference had been right only b
 **Test.** `tests/integration/test_import_nested_archives.py`.
 
 **Cost and limits.** A tar file that contains a zip file still needs a suffix from which fsspec infers its compression.
+
+Any tester, reviewer or developer that this file credits was a model.

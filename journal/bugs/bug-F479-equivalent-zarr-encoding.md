@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_save_array_encodings.py::test_encodings_are_compared_by_meaning`.
 
 **Cost and limits.** Another codec that spells out a default in only one version still counts as different.
+
+Any tester, reviewer or developer that this file credits was a model.

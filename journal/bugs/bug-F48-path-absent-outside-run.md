@@ -18,3 +18,5 @@ that is killed whole leaves a dead mount until the user's next run.
 
 **Rejected.** A namespace for the concurrent run, with the same path: its outside workers would read the first run's mount,
 which can vanish. **Remaining.** A process in a sibling user namespace cannot follow the symlink.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_save_array_encodings.py`: `test_subdirectory_is_saved_only_into_the_same_encoding` and `test_metadata_does_not_replace_that_of_later_chunks`.
 
 **Cost and limits.** Only an array with a changed encoding is listed. Chunks that `--into` puts at another path are not compared, nor is metadata that the save writes after the run's version is deleted.
+
+Any tester, reviewer or developer that this file credits was a model.

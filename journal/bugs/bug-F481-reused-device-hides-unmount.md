@@ -10,3 +10,5 @@ The late thread is inferred from the code: a hook that delays it gives the same 
 **Fix.** The launcher also compares the time of the path's socket, which each new mount binds.
 
 **Test.** `tests/integration/test_stored_path_lifetime.py::test_unmount_fails_a_run_although_the_next_mount_has_the_same_device`. The unsteady test is unchanged.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_import_ftp.py::test_unparsable_listing_line_is_refused`.
 
 **Cost.** Such a line in the parent of the URL's path is refused too, since that listing describes the path.
+
+Any tester, reviewer or developer that this file credits was a model.

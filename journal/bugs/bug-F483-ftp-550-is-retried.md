@@ -7,3 +7,5 @@
 **Fix.** The reply 550 ends the import with status 2. Other replies are retried, since a busy server may refuse a login with 530.
 
 **Test.** `tests/integration/test_import_ftp.py::test_entry_that_would_be_incomplete_is_refused`.
+
+Any tester, reviewer or developer that this file credits was a model.

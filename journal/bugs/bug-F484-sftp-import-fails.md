@@ -7,3 +7,5 @@
 **Fix.** For this backend, the option is set after the connection. A named pipe, a socket or a device is refused unless it is excluded.
 
 **Test.** `tests/unit/test_sftp_source.py`, with a substitute for the backend, since paramiko is no dependency.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@
 
 `update_deleted_paths` recorded a change of type, and the save accepted such a path although the output has it. The expected failure still failed in both directions:
 the next run drops each path that exists from `deleted_paths`, which stores no type. Storing it would change the state's format, and was not built.
+
+Any tester, reviewer or developer that this file credits was a model.

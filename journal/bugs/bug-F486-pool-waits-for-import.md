@@ -7,3 +7,5 @@
 **Fix.** The import is left to the thread that holds the lock.
 
 **Test.** `tests/libraries/test_indirect_readers.py::test_worker_that_is_forked_during_an_import_serves_tasks_after_the_first_open`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -16,3 +16,5 @@ In a directory without markers, as an earlier release leaves it, the mtime alone
 
 **Open: that rewritten result**, with the expected failure `test_rewritten_result_of_a_deleted_version_is_removed`. The state has only the deleted file's last mtime, and a marker only a number.
 The rule of F468 counted such a file as this directory's, and so removed another task's file in the first test above: the stored data is the same in both cases. Markers that list each save's files would tell the cases apart for later saves. That is a new format, and was not built.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ Zarr's metadata also stays in each deleted directory that keeps another task's f
 **Cost and limits.** A save whose deleted results are in the base compares each of its earlier saves with the version before it. Not measured.
 A file that a run in another directory had saved with the same content stays, even if that was an earlier run of the same task.
 If another writer's version just before this directory's save is deleted, nothing shows what it wrote. The save is then refused, and names both remedies (`test_file_that_a_deleted_version_may_have_saved_is_refused`).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Test.** `tests/libraries/test_pool_threads.py`. The tester's script exits with 0.
 
 **Limit.** By the code, a thread that forks a plain `Process` during that import is exposed, as during any other thread's import. One try did not show it.
+
+Any tester, reviewer or developer that this file credits was a model.

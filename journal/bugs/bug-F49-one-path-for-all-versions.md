@@ -13,3 +13,5 @@ version's time of publication, so a constant `--mount-path` cannot give two vers
 
 **Cost.** Stored paths and caches do not survive an append, unless the runs use `--mount-path`. Caches that check the ctime
 are renewed for each version, as on a fresh copy.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ A save without the option refuses and names the file. Earlier versions keep it, 
 
 The versions and the first task's directory are the same whether or not the second task had that file, and in the second case the file must go. No rule that reads them can be right in both.
 A fix needs a new stored format, in which a version lists the files of its save. That was not built.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -7,3 +7,5 @@
 **Fix.** That write may fail for lack of space. The file then stays invalid, which means no copy, until the member adopts a copy or reserves a term.
 
 **Test.** `tests/faults/test_store_comparison.py::test_directory_with_a_damaged_member_file_opens_on_a_full_disk`. With the tester's script, the replica now rejoins by itself.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@ Neither cache exceeded the budget.
 **Open, not attempted.** The successor could read through the agent of the run that makes the request. The checker is unchanged, so it reports this when it draws that fault.
 
 **Test.** The expected failure is `tests/faults/test_successor_budget.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

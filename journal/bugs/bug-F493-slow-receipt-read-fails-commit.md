@@ -7,3 +7,5 @@
 **Fix.** That read has a longer timeout than the commit, whose limit therefore applies.
 
 **Test.** `tests/unit/test_store_contract.py::test_commit_outlasts_a_slow_read_of_its_receipt`.
+
+Any tester, reviewer or developer that this file credits was a model.

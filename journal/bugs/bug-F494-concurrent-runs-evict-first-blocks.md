@@ -5,3 +5,5 @@
 **Cause, by reading.** In `Lane._claim_segment`, each run finds that a newer one holds everything, starts a generation and evicts the other's blocks. The cache ends with late blocks, which the rerun evicts before it reaches them.
 
 **Open, not attempted.** The expected failure is `tests/unit/test_shared_store.py::test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -5,3 +5,5 @@
 **Cause.** `claim_data_directory` writes the file before the node starts, and `run_node` takes any `OSError` of the first start for a usage error.
 
 **Open, not attempted.** The expected failure is `tests/faults/test_store_comparison.py::test_empty_data_directory_is_claimed_on_a_full_disk`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -15,3 +15,5 @@ are compared. Without a file, the records are dated by their newest version, in 
 `tests/faults/test_restore_faults.py`.
 
 **Cost.** The backup has one more field, which earlier releases ignore.
+
+Any tester, reviewer or developer that this file credits was a model.

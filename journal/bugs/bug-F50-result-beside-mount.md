@@ -8,3 +8,5 @@ Found by the user tester. `{data}_summary.csv` was written and synced, and was g
 point exists.
 
 **Test.** `tests/integration/test_default_paths.py::test_write_beside_the_mount_lasts_or_fails`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -14,3 +14,5 @@ errors only from Linux 5.8.
 
 **Cost.** From the analysis's last statement to the launcher's exit, in medians of 3 on ext4 and a busy machine: 0.06 s before and
 0.12 s after for one small file, 0.17 and 0.23 s for one of 200 MB, and 0.11 and 0.74 s for 2,000 files of 4 KiB.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ says that the analysis is still running. `PINCH_RUNS` lists the enclosing runs, 
 **Test.** `tests/integration/test_failure_propagation.py::test_publish_inside_a_failed_run_is_refused`.
 
 **Cost.** A nested `publish` or `run` waits while an enclosing launcher is suspended.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ Found by the mount tester. It succeeded with a wrong sum, which `save` published
 
 **Cost.** A run that was started with `env -u PINCH_AGENT` inside a failed run fails too, even if it has read nothing of that
 run's.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ its writeback restored the old bytes.
 **Cost.** Reads through a writable descriptor now take whole pages and the readahead of a mapping, so they can fetch a little more.
 On cached blocks, in medians of 3 on a busy machine, a scan took 0.44 ms per MiB before and 2.3 ms after, and a scattered read of 64 KiB
 0.07 and 0.34 ms. Read-only descriptors are unchanged. `test_writes_fetch_nothing` now reads its bytes back through one.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -37,3 +37,5 @@ Keeping the directory locked while any process of the run lives was built. After
 When the second run starts, a process that will write later cannot be told from one that never will, so that run must either be refused for both or admitted for both. Once it has written, the two mounts have
 different trees, and the first run's status has been returned. Merging the late write would put a result that was computed from the first tree into the second, under the second run's name.
 The writer gets `EROFS`. `tests/faults/test_mount_limits.py::test_idle_background_writer_keeps_its_file_after_a_later_run` is the expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

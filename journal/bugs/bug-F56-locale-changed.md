@@ -8,3 +8,5 @@ Found by the mount tester. Without `LANG`, grep dropped rows with a Latin-1 byte
 too.
 
 **Test.** `tests/integration/test_launcher_transparency.py::test_locale_is_unchanged`.
+
+Any tester, reviewer or developer that this file credits was a model.

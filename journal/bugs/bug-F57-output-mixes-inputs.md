@@ -13,3 +13,5 @@ run's writes are then rolled back. The format version stays 1, since earlier rel
 **Test.** `tests/integration/test_output_records.py`.
 
 **Cost.** One more synced write of the state at a continued run's first change.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ one. A restore recreates a missing directory, and ignores the records below a re
 
 **Cost.** Under `pinch mount` only, each such step writes and syncs the whole state once or twice. A loop that renames a file
 of the version and creates another does so for each file.
+
+Any tester, reviewer or developer that this file credits was a model.

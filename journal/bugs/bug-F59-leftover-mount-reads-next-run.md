@@ -12,3 +12,5 @@ for a replaced file. A short read is an error. The check for other runs continue
 
 **Test.** `tests/integration/test_output_integrity.py::test_background_reader_keeps_its_own_run_s_bytes` and
 `test_run_that_reads_a_background_mount_fails`.
+
+Any tester, reviewer or developer that this file credits was a model.

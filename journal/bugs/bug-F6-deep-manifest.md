@@ -15,3 +15,5 @@ which used to raise `IndexError`.
 `test_failing_task_shows_in_the_status_until_it_works_again`;
 `tests/unit/test_audit_logic.py::test_crafted_manifest_gives_an_encodable_result` and
 `test_periodic_task_survives_an_unexpected_exception`.
+
+Any tester, reviewer or developer that this file credits was a model.

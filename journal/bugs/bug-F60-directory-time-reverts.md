@@ -9,3 +9,5 @@ directories get on disk the exact time that the mount showed.
 
 **Test.** `tests/integration/test_output_integrity.py::test_times_and_modes_continue_in_the_next_run` and
 `test_time_of_a_directory_alone_is_kept`.
+
+Any tester, reviewer or developer that this file credits was a model.

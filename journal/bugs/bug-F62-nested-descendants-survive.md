@@ -12,3 +12,5 @@ remove their mounts.
 
 The test then failed once under load. A server that had not yet connected to the agent killed nobody, and a process's environment
 reads as empty during `exec`. With a kill right after the start, a descendant survived 39 of 40 times before both fixes, and 0 of 60 after.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ Found by the mount tester. The total was 220 instead of 165.
 hold it, since a run's mount has no OPENDIR.
 
 **Test.** `tests/integration/test_output_integrity.py::test_listing_omits_the_files_of_its_own_loop`.
+
+Any tester, reviewer or developer that this file credits was a model.

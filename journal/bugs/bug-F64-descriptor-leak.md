@@ -7,3 +7,5 @@ Found by the mount tester. `git add` of 1,500 files ended the mount server with 
 **Fix.** It is released after an unlink, and after a rename over it.
 
 **Test.** `tests/integration/test_output_integrity.py::test_link_and_unlink_leak_no_descriptor`.
+
+Any tester, reviewer or developer that this file credits was a model.

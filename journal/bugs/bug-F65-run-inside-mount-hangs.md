@@ -8,3 +8,5 @@ Found by the mount tester. Its server and analysis stayed in state D.
 is also refused for default paths.
 
 **Test.** `tests/integration/test_default_paths.py::test_runs_inside_a_run_see_its_mounts`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ the session, and an inherited alarm.
 
 **Test.** `tests/integration/test_launcher_transparency.py::test_terminal_signal_reaches_the_analysis` and
 `test_inherited_alarm_reaches_the_analysis`.
+
+Any tester, reviewer or developer that this file credits was a model.

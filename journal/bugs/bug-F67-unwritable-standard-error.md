@@ -7,3 +7,5 @@ Found by the mount tester. The status was 1, the report empty, and the history h
 **Fix.** Both ignore a failed write.
 
 **Test.** `tests/integration/test_launcher_transparency.py::test_unwritable_standard_error_changes_no_status`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ Found by the mount tester. The next run saw 700 and 600 for 775 and 664.
 output directory's parents to others.
 
 **Test.** `tests/integration/test_output_integrity.py::test_times_and_modes_continue_in_the_next_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

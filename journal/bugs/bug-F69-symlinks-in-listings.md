@@ -13,3 +13,5 @@ dask and `fsspec.open_files` do use `LocalFileSystem`: a `latest` link would the
 cost is a check of the caller's frame, so an unknown library gets fsspec's local behavior. F340 has DuckDB's patterns.
 
 **Test.** `test_urls.py::test_listings_equal_those_of_the_local_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

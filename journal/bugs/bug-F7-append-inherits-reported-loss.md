@@ -10,3 +10,5 @@ complete one.
 complete.
 
 **Test.** `tests/unit/test_audit_logic.py::test_later_version_names_the_damaged_files_that_an_earlier_one_omits`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@
 never call it, such as `pyarrow.dataset(path, filesystem=...)`.
 
 **Test.** `test_urls.py::test_listings_equal_those_of_the_local_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

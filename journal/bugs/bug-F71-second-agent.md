@@ -15,3 +15,5 @@ a second agent. The checker and some tests found the agent among the script's ch
 
 **Test.** `test_process_tree.py::test_agent_survives_the_kill_of_the_workers_and_their_descendants`,
 `test_unreported_failures.py::test_no_second_agent_starts_after_the_first_has_died`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -31,3 +31,5 @@ Each was run with `pytest --runxfail` on that test, and on variants in which the
 
 The second was not landed. It is a new stored format that needs a version, an expiry and handling of a read-only or full home directory, and it adds a write to each open.
 Storing the pins in the cluster would need no shared directory. It is a new record and a new request, and was not built.
+
+Any tester, reviewer or developer that this file credits was a model.

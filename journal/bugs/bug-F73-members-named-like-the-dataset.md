@@ -11,3 +11,5 @@ matches.
 on all paths would have changed every name that programs see.
 
 **Test.** `test_urls.py::test_listings_equal_those_of_the_local_path`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@
 `PinchError`, with the original as its cause.
 
 **Test.** `test_urls.py::test_error_of_a_signal_handler_is_never_an_absent_path`, which raises in each query of the manifest in turn.
+
+Any tester, reviewer or developer that this file credits was a model.

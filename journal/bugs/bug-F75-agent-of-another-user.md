@@ -9,3 +9,5 @@
 **Fix.** Every channel checks it before it receives anything, and treats another user as no agent.
 
 **Test.** `unit/test_channel.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

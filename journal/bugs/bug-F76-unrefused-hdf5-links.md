@@ -15,3 +15,5 @@ read.
 
 **Test.** `test_linked_files.py`: the cases with `fail_open`, `paged` and `user-block`, and
 `test_buffered_raw_data_is_no_external_file_list`.
+
+Any tester, reviewer or developer that this file credits was a model.

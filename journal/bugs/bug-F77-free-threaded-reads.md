@@ -12,3 +12,5 @@ with the GIL. Threads that share a file then wait for each other's fetches.
 
 **Test.** `backend_behavior.py::test_reads_are_atomic_without_the_gil`, which switches threads at every line. CI has no free-threaded
 Python, so the memoryview was checked only with the tester's script.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@
 metadata in `__setstate__`, so its arrays and groups on Pinch get a reducer that defers that error too.
 
 **Test.** `test_travelling_pins.py::test_pool_ends_after_a_failure_*`.
+
+Any tester, reviewer or developer that this file credits was a model.

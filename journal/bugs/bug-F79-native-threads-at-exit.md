@@ -11,3 +11,5 @@ and only if one has read. Waiting only for those in Python code left 2 aborts in
 GIL. Waiting also for runnable ones left none in 10.
 
 **Test.** `test_unreported_failures.py::test_native_thread_that_reads_at_exit_is_not_blocked`.
+
+Any tester, reviewer or developer that this file credits was a model.

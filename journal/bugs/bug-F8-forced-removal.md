@@ -10,3 +10,5 @@ each chunk. The removal had replaced one with an empty node.
 owner is replicated only once both owners have reconciled, which also holds for nodes of earlier releases.
 
 **Test.** `tests/faults/test_unknown_health.py::test_append_waits_for_the_repair_after_a_forced_removal`.
+
+Any tester, reviewer or developer that this file credits was a model.

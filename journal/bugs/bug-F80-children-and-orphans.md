@@ -11,3 +11,5 @@ had inherited.
 worker would have ended a daemon's reads with its parent. A script that is process 1 or a subreaper still adopts the agent.
 
 **Test.** `test_process_tree.py::test_agent_is_no_child_to_wait_for`, `test_exit_of_an_orphaned_fork_does_not_end_the_run`.
+
+Any tester, reviewer or developer that this file credits was a model.

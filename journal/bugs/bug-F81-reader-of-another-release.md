@@ -10,3 +10,5 @@
 cannot be decoded fails the run, with the reason.
 
 **Test.** `integration/test_reader_protocol.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

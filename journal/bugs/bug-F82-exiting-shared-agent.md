@@ -10,3 +10,5 @@
 ends the shared agent.
 
 **Test.** `test_reader_protocol.py::test_run_has_a_private_agent_if_the_shared_one_exits`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@
 `threading._register_atexit`, since `atexit` comes after the joins.
 
 **Test.** `test_unreported_failures.py::test_interrupt_ends_a_read_that_is_stalled_in_another_thread`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -9,3 +9,5 @@
 **Fix.** `client/paths.py` resolves as Linux does, and the time is rounded as CPython does.
 
 **Test.** `test_urls.py::test_dataset_resolves_paths_as_os_does`, for all paths of up to three components.
+
+Any tester, reviewer or developer that this file credits was a model.

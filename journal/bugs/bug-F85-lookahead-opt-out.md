@@ -13,3 +13,5 @@ A marker that the launcher sets was rejected: scripts and the readers of `pinch 
 **Cost.** Processes that set a title, or have an empty environment, get no lookahead. With the real `setproctitle` package, `SPT_NOENV=1` keeps it.
 
 **Tests.** `unit/test_memory_access.py`: four ways to overwrite the area, and the `exec` race. All five failed before.
+
+Any tester, reviewer or developer that this file credits was a model.

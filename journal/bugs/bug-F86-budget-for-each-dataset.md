@@ -48,3 +48,5 @@ Any fixed bound fails in that way for more datasets than it holds, so it was not
 the slots that reads need. Beyond that, the only remedy is to refuse a further dataset in the middle of a run that earlier releases completed.
 
 The expected failure is `test_state_of_very_many_datasets_fits_the_budget`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 [F89](bug-F89-read-behind-prefetch.md) defines progress. **Cost:** Ctrl-C can take 5 s, instead of 1, to end a read that has just stalled.
 
 **Test.** `unit/test_stall_timeout.py::test_interrupt_fails_only_a_stalled_read`, and the script `sigterm_fails_read_on_slow_link`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -11,3 +11,5 @@ A listing in order earns what it spends. The script now transfers 80 MiB in the 
 60,000 paths now misses 1,431 to 1,500 times instead of 187 to 243, and stalls about twice as long. It transfers 77 MiB instead of 230 (the worker tester, five and four runs).
 
 **Test.** `unit/test_session_pages.py::test_guessed_pages_that_evict_each_other_cause_no_storm`, and the script `manifest_readahead_fetch_storm`.
+
+Any tester, reviewer or developer that this file credits was a model.

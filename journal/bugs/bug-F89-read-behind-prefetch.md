@@ -10,3 +10,5 @@ A source that has already failed the transfer only pauses the timeout. Otherwise
 The read still waits for the prefetch. That is slow, but no failure.
 
 **Test.** `unit/test_stall_timeout.py`, and the script `prefetch_fails_read_on_slow_link`.
+
+Any tester, reviewer or developer that this file credits was a model.

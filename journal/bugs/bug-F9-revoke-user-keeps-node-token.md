@@ -9,3 +9,5 @@ node.
 name, which the command then says. Listed ones are also revoked by ID, which covers that case and nodes of earlier releases.
 
 **Test.** `tests/integration/test_revocation.py::test_user_revocation_covers_node_tokens_except_a_storage_nodes_own`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -47,3 +47,5 @@ With a timeout of 1.5 s, the expected failure passed under `pytest --runxfail`: 
 
 - A callback that wrote for twice the timeout and then returned gave status 69, where the run succeeds without the timer. The timer cannot tell long work from a loop.
 - A loop of 12 s with writes in a request of the mount server was not detected. That server has no event loop, and its main thread goes on waking up.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -22,3 +22,5 @@ Through fuse-overlayfs 1.10 and bindfs 1.14, `get_free_disk_bytes` now returns 0
 **Cost.** On tmpfs, fuse-overlayfs keeps a whiteout for each probe's subdirectory. A FUSE file system that invents its directory sizes still counts as a disk.
 
 **Tests.** `test_fuse_file_system_is_a_disk_only_if_the_one_below_it_is` and `test_fuse_overlay_on_tmpfs_is_no_disk`, in the same file.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@
 give is refused with 75, as documented. Refusing every lowered budget would have broken runs that work.
 
 **Test.** `integration/test_scratch_faults.py::test_budget_beyond_the_tables_is_lowered_openly_or_refused`, and the script `large_budget_silently_truncated`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -6,3 +6,5 @@
 from the metadata replica's copy. Polling showed it: 503 for all chunks for 5 s, and then 200 for the page alone. Under load the test's requests came after that.
 
 **Fix.** Data chunks must still give 503. A page must give 503 or its verified content, so 404 and wrong bytes fail as before.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ depended on the round trip, which load inflates. Simulated: 1.7 times the blocks
 **Fix.** Retention needs 64 reads first. The same simulation gives 1.05 times. **Cost:** a dense random reader has up to 64 misses before retention starts.
 
 **Test.** `unit/test_prefetch_waste.py::test_few_large_random_reads_fetch_little_more_than_they_need`: 11 of 12 cases failed before.
+
+Any tester, reviewer or developer that this file credits was a model.

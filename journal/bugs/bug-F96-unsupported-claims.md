@@ -18,3 +18,5 @@ Costs of fixes were timed for [an append](bug-K1-append-inherits-damage.md), [a 
 [reads through a writable descriptor](bug-F54-mapping-overwrites-write.md) and [a first run over many files](bug-F88-manifest-page-storm.md).
 
 **Test.** None: no test can tell that a figure is old.
+
+Any tester, reviewer or developer that this file credits was a model.

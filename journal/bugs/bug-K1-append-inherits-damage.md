@@ -24,3 +24,5 @@ the status of 102,400 files.
 
 **Limits.** A node of an earlier release cannot hash, and its files count by their names. `--allow-damage` skips the check
 [only for removals](bug-F198-allow-damage-commits-lost-chunks.md).
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -35,3 +35,5 @@ with ordinary use: h5py, tifffile and MNE read the name of every file, a script 
 the library does, and a name below a mount needs FUSE, which handles must not. No fix is left to try.
 
 **Test.** `test_linked_files.py::test_unknown_library_takes_no_file_from_the_working_directory`. Its last three cases are expected failures.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -24,3 +24,5 @@ upgraded. Expected failure: `test_travelling_pins.py::test_name_that_reaches_ano
 Such a worker gets the same bytes, in the same environment, from a client of version 1 and from one of version 2, so no answer is right for both. It
 makes the same calls as a script that has read the name from its input, for which the latest version is promised, so it cannot refuse either. The
 client cannot add its pin: the text is the user's own string, in a transport that Pinch does not know. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

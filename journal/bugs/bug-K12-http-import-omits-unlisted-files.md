@@ -28,3 +28,5 @@ Refusing an `index.html` of links alone was tried and undone. It can be detected
 listing that a static host has, the releases import it, and the tester's script for F32 serves its links that way, so the refusal broke
 that script. A complete page and one that omits a file get the same responses, except at that file's name. The expected failure is
 `test_index_file_of_links_does_not_hide_a_file`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -13,3 +13,5 @@ The first version of that monitor exempted a fixed number, and blamed finding 26
 
 **Checked** with the sixth promise check's command and seed at 890260b: 1,790 runs, 79 of them with a disk tier in the memory cgroup, 711,565 operations, no OOM kill and no violation.
 Again at 1bbe573: 1,598 runs, 64 with a disk tier, 639,143 operations, and no kill or violation either.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -76,3 +76,5 @@ the mount and 5.8 through handles. That is the code of 75 more imports. The test
 | Without the imports of `hmac`, `secrets` and `shutil`, which load OpenSSL's digests and two compressors | 39.9 | 46.0 |
 
 Neither closes the gap, and neither was kept. An analysis that allocates more than ever fitted, faster than the tier shrinks, can be delayed only by the kernel, which needs write access to the cgroup.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -27,3 +27,5 @@ prediction process at 24 to 25. The agent kept at most 40 descriptors and 6 thre
 fails if the mount keeps other pages.
 
 **Cost.** With the default disk tier, the memory tier has a sixth fewer blocks. A page that the mount decodes again costs a round trip to the agent, which was not measured.
+
+Any tester, reviewer or developer that this file credits was a model.

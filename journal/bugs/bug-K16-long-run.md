@@ -20,3 +20,5 @@ Two related leads passed in 256 MiB without a kill: twenty `--with` datasets, al
 
 The two other leads showed no fault either. With a 4 MiB budget and `--stall-timeout 1`, reads of 240 threads waited up to 6 s for slots, and all were right: the timeout applies only while
 nothing arrives. A shared agent of 100 MiB served 48 runs, eight at a time with eight threads each, through mounts and handles, without a failure or a wrong byte.
+
+Any tester, reviewer or developer that this file credits was a model.

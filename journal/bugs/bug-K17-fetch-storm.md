@@ -24,3 +24,5 @@ again. Charging only at eviction left 2.7 times, since each source filled the ca
 **Cost.** The storms had gained 2 to 8% of the simulated stall time. Random readers of a working set slightly above the budget can now miss more.
 
 **Test.** `unit/test_prefetch_waste.py`: 8 of its 10 storm cases failed before. `test_failing_scratch_disk_causes_no_fetch_storm` is unchanged.
+
+Any tester, reviewer or developer that this file credits was a model.

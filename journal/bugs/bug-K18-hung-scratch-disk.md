@@ -48,3 +48,5 @@ With the disk frozen throughout, the run exited with 0 after about 25 s: 10 s fo
 
 It took about 25 lines on the path of every run with an explicit budget, and was incomplete. `ScratchFile.try_extend` reserves too, and `pinch agent serve` needs a process instead of a thread,
 as for its probe. The file's creation would still have no timeout. A disk without `fallocate` was not tried.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -57,3 +57,5 @@ but 14 received 52 to 55. After its 40th miss, a run requested 1.5 MiB of [paddi
 **Test.** `unit/test_warmup.py`.
 
 **Cost.** The burst had been measured to save about 1.3 ms of 26 on a miss of 462 KB.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -19,3 +19,5 @@ fails, it resumes etcd and starts again, for up to 20 s and while a peer runs. A
 **Test.** `tests/faults/test_store_handover.py` injects the election after the status, before the suspension, and before the stop.
 
 **Cost.** Such a stop reads the log twice, and takes up to 20 s longer if no leader can be found.
+
+Any tester, reviewer or developer that this file credits was a model.

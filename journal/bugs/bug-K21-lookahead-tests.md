@@ -24,3 +24,5 @@ Wrong guesses: the CPU clock, the size of the environment, the hash seed, and a 
 **Fix.** `load_texts` decodes each type separately, as `load_numbers` does. A second dependence on the layout was found by reading: a header in the last 64 bytes of a segment was in no segment's search.
 
 **Tests.** `test_names_are_decoded_beside_objects_of_other_types` and `test_list_at_the_end_of_a_segment_is_found` in `tests/unit/test_lookahead.py`. Both failed before the fix.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -8,3 +8,5 @@ one of the two other environments that CI tests at the same time, read it half w
 **Fix.** `tests/conftest.py` sets `PYNWB_NO_CACHE_DIR=1`, so that no test process or child reads or writes that file. An import takes about 1 s longer.
 
 **Test.** `unit/test_test_environment.py` puts a truncated pickle in the cache and imports pynwb.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -24,3 +24,5 @@ that it was C's follower to the end.
 **Avoid it** by starting the third replica, or an empty replacement at its address.
 
 **Test.** `test_replica_restarts_after_a_crash_while_another_is_down` in `tests/faults/test_replica_restart.py` is an expected failure.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -6,3 +6,5 @@
 at half of the timeout (`unit/test_fetcher.py`). The timeout also ran while the first replica was sending, which is [F89](bug-F89-read-behind-prefetch.md).
 
 **Fix and test.** Those of F89. A read now fails only if both replicas were asked, and neither sent any data for the whole timeout.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -27,3 +27,5 @@ The analysis chooses the number of passes. A bound would have to exceed the budg
 
 What the limit counts is stated in docs/guarantees.md, docs/reference.md and `pinch run --help`: the distinct 64 KiB blocks and manifest pages that the analysis reads, cached or not.
 `test_refetches_beyond_twice_the_limit_are_announced_during_the_run` shows that the rest is not silent.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -29,3 +29,5 @@ A later reading by the operator tester, at f88f234, found 21 more untrue or inco
 The others were module paths, the scope of metrics and tokens, missing steps of the runbooks, and a changelog that listed the changes of 585ef15 under 820a07a.
 
 **Test.** `tests/integration/test_documentation.py` runs the examples, and compares the reference with the code. No test compares prose.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -40,3 +40,5 @@ The error is on the safe side: status 75 before anything runs, with the option t
 **Test.** `integration/test_fetch_limit.py::test_repeat_is_refused_after_a_slow_upload_of_the_trace`.
 
 **Cost.** Such a run, which has failed anyway, ends up to 20 s later while the replicas are silent.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -12,3 +12,5 @@ entries fill the gap, and 6,000 more make etcd compact its log, so that learners
 refused by the comparison of [F2](bug-F2-damaged-database-wins.md).
 
 **Test.** `test_survivor_whose_database_is_ahead_of_its_log_gives_its_records_to_the_others` in `tests/faults/test_store_comparison.py`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -27,3 +27,5 @@ of such a file is repeated 8 times, and the script then found nothing in 60 s. T
 On tmpfs, a store to a mapped page causes no fault, and changes no time or counter of the file. A writer that sets and restores bytes in step with the reads therefore leaves the same results of every read and `stat` as
 an idle mapping of a file with those bytes, for any number of reads. The kernel offers no snapshot of the file, and refuses a lease or a write seal while it is mapped. Only stopping the writer, which is user code, would tell
 them apart. No fix is left to try.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -10,3 +10,5 @@ Found by the promise check (finding 25). It exited with 0 and a wrong sum.
 
 **Cost.** Concurrent runs can no longer share one run's `--mount-path`. They can share a `pinch mount`, whose reads never
 fail.
+
+Any tester, reviewer or developer that this file credits was a model.

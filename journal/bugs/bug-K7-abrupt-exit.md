@@ -40,3 +40,5 @@ parent runs no code of Pinch. No fix is left to try.
 
 **Expected failures.** `tests/faults/test_known_issues.py::test_task_worker_without_a_socket_returns_no_result_after_a_failure`, and
 `test_unreported_failures.py::test_native_exit_hides_no_refusal`.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -41,3 +41,5 @@ use for the sake of a rare unmount, so it was not kept, and the test is an expec
 A second attempt also created the links only once, and kept them while there was no reader, with the number of their descriptor reserved. That test passed, and with 50,000 names only the first
 `cat` was slow (2.2 to 2.9 s, then 0.02 s). But the links then outlast a plain unmount until the server notices it: `umount data && rmdir data` failed with "Directory not empty" in
 all 12 trials, with 100, 5,000 and 50,000 names. Without the change it failed in none of 10, with 100 and 5,000 names. It was not kept.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -45,3 +45,5 @@ A review found that an outside reader then gets `ENOTCONN`, and `ENOENT` once th
 | The guard starts at once, the launcher leaves the mount, and the guard fails all blocked requests after 10 s, as the server does | At first the reader failed at once, since the launcher kills the guard with the failed run's orphans. Without that kill, the run exited with 69, and the reader blocked for 10.2 s and then found its file absent. The expected failure still failed |
 
 None was kept. Any reply but the file's is an absent chunk to zarr 2, and no reply hangs a run that waits for that reader.
+
+Any tester, reviewer or developer that this file credits was a model.

@@ -1,4 +1,4 @@
-"""Known issues of the README. Only an issue's own symptom is an expected failure: a broken setup fails."""
+"""Marks the tests of open bugs. Only a bug's own symptom is an expected failure: a broken setup fails."""
 
 import pytest
 
