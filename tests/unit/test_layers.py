@@ -13,10 +13,7 @@ LAYERS = [
     *(f"policy.{name}" for name in ("routing", "scheduler", "inference", "predictors", "simulator")),
     *(f"common.{name}" for name in ("config", "system", "transport")),
     *(f"worker.{name}" for name in ("ipc", "reports", "fetch", "lookahead", "agent", "shared_agent")),
-    *(
-        f"worker.{name}"
-        for name in ("client", "dask_hook", "exit_hook", "pool_hook", "outputs", "mount", "run")
-    ),
+    *(f"worker.{name}" for name in ("client", "outputs", "mount", "run")),
     *(f"server.{name}" for name in ("node", "storage", "cache", "metadata")),
     *(f"tools.{name}" for name in ("iteration", "process_pool", "cluster")),
     "tools",  # `publisher` and `datasets` use each other's modules.
