@@ -29,9 +29,10 @@ status, and its test covers every combination of them.
 - **Under job control, the supervisor stays in the session.** With `setsid`, the process group of `timeout` was orphaned, and a prompt read EIO as an empty answer, with status 0.
   Elsewhere it calls `setsid`, since a parent in the same session would let Ctrl-Z stop a job that no shell can continue.
 - **Its name lacks "pinch"**, so that it outlives `pkill -9 pinch`. A process that survived such a kill wrote into the next run's `--mount-path`.
+- **A visible mount records its run**, in case both are killed anyway. The next run there refuses while a process has that run in `PINCH_RUNS`. A session ID would not do: the user's shell has it too.
 - **A dead supervisor gives 69.** It first gave 137, with no message, which the promise checker reported.
 
 ## Limits on resources
 
-`process_limits.py` refused runs below fixed thresholds. The one for address space was wrong: a run that it refused below 80 MiB read 20 MiB correctly in 48 MiB. A failed
-`fork` is a refusal by itself. Only the check of descriptors stays: with 12 to 20, the agent died with a traceback, and with 24, a run made no progress for 15 s.
+The early refusals of `process_limits.py` were deleted as guesses, and then restored. The threshold for address space is conservative: a run read 20 MiB correctly in 48 MiB.
+But without the checks, 12 to 20 descriptors gave a traceback, 24 gave no progress for 15 s, and a limit of 6 processes gave 69 after the analysis had started.

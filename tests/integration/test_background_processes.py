@@ -323,6 +323,40 @@ def test_kill_of_the_run_leaves_no_process_mount_or_write(
     assert list(tmp_path.glob("output/.pinch-overlay/failed-*/early"))
 
 
+@pytest.mark.parametrize("user", ["root", USER_WITHOUT_NAMESPACES])
+@pytest.mark.parametrize("options", ["--mount-path data", ""])
+def test_rerun_is_refused_while_a_process_of_a_killed_run_could_write_to_it(
+    cluster, label, on_node, job_directory, user, options
+):
+    """The process survives since the launcher and the supervisor are both stopped before they are killed."""
+    script = f"""export PINCH_MOUNT_NAMESPACE=off
+        wait_for_exit() {{
+            for pid; do while grep -qs '^State:.[^Z]' /proc/$pid/task/*/status; do sleep 0.02; done; done
+        }}
+        BEFORE='sleep infinity > /dev/null & echo $! > survivor.pid' hold_run first {label} {options}
+        launcher=$(cat first.pid); pids="$launcher $(cat /proc/$launcher/task/$launcher/children)"
+        kill -STOP $pids; kill -KILL $pids; wait_for_exit $pids
+        pinch run {label} {options} true || echo $?
+        pinch run {label} {options} true || echo $?
+        kill $(cat survivor.pid); wait_for_exit $(cat survivor.pid)
+        pinch run {label} {options} -- cat {{data}}/value"""
+    result = run_job(cluster, on_node, job_directory, user, script)
+    assert result.stdout.split() == ["2", "2", "one"]
+    assert f"{int((job_directory / 'survivor.pid').read_text())} (sleep)" in result.stderr
+
+
+def test_survivor_of_a_killed_script_writes_to_a_local_directory_too(tmp_path):
+    """Without Pinch. A run does not find such a survivor if it has also cleared its environment."""
+    os.mkfifo(tmp_path / "resume")
+    script = "env -i /bin/sh -c 'echo; read line < resume; echo row >> rows'; true"
+    with subprocess.Popen(["sh", "-c", script], cwd=tmp_path, stdout=subprocess.PIPE) as first:
+        first.stdout.readline()
+        first.kill()
+        subprocess.run(["sh", "-c", "echo row > rows; echo > resume"], cwd=tmp_path, check=True)
+        first.stdout.read()
+    assert (tmp_path / "rows").read_text() == "row\nrow\n"
+
+
 def test_no_process_sees_the_end_of_a_killed_writer_s_pipe(start_job, tmp_path):
     """A consumer would take its truncated input for the whole."""
     start = "sh job | { cat; echo complete > marker; } &"

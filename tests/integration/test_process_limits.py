@@ -116,45 +116,16 @@ def test_run_continues_when_no_thread_can_start(cluster, version, tmp_path):
     assert (tmp_path / "output/result").read_text() == "saved"
 
 
-def test_run_with_too_few_descriptors_is_refused(cluster, version, tmp_path):
-    prefix = ["prlimit", "--nofile=32"]
-    assert "ulimit -Hn" in Analysis(cluster, version.label, "", tmp_path, prefix=prefix).finish(75).stderr
-
-
-def compare_content(cluster, version, prefix):
-    command = [*prefix, *PINCH_COMMAND, "run", version.label, "cmp", "-n", "100000", "{data}/data.bin", "-"]
-    content = create_random_bytes(CONTENT_BYTES, 1)[:100_000]
-    return subprocess.run(
-        command, env=cluster.environment, input=content, capture_output=True, timeout=TIMEOUT_SECONDS
-    )
-
-
-def check_success_or_remedy(result):
-    """The mount server starts its first thread while the analysis starts."""
-    message = {0: b"", 69: b"cannot start a thread: raise the limit", 75: b"cannot start a process: raise"}
-    assert message[result.returncode] in result.stderr and b"Traceback" not in result.stderr, result.stderr
-
-
-def test_run_near_the_process_limit_of_a_job_is_refused_or_succeeds(cluster, version):
-    statuses = []
-    for limit in range(1, 13):
-        with create_pids_cgroup(limit) as (_, prefix):
-            result = compare_content(cluster, version, prefix)
-        check_success_or_remedy(result)
-        statuses.append(result.returncode)
-    assert (statuses[0], statuses[-1]) == (75, 0)
-
-
-@pytest.mark.parametrize(
-    "kind, limit_mib", [("address space", 64), ("memory", 20), ("memory", 44), ("memory", 256)]
-)
-def test_run_with_little_memory_ends_with_the_right_bytes_or_a_failure(cluster, version, kind, limit_mib):
-    with create_memory_cgroup(limit_mib * MIB) as cgroup:
-        prefix = cgroup.build_prefix() if kind == "memory" else ["prlimit", f"--as={limit_mib * MIB}"]
-        result = compare_content(cluster, version, prefix)
-        wait_until(lambda: not cgroup.get_process_ids())
-    assert result.returncode in (0, 69, 75, 137, -signal.SIGKILL) and not result.stdout, result.stderr
-    assert result.returncode == 0 or limit_mib < 256, result.stderr  # The control.
+@pytest.mark.parametrize("name", ["ulimit -v", "ulimit -Hn", "pids.max", "/memory."])
+def test_run_that_cannot_fit_is_refused(cluster, version, tmp_path, name):
+    with create_pids_cgroup(6) as (_, pids_prefix), create_memory_cgroup(44 * MIB) as cgroup:
+        prefix = {
+            "ulimit -v": ["prlimit", f"--as={64 * MIB}"],
+            "ulimit -Hn": ["prlimit", "--nofile=32"],
+            "pids.max": pids_prefix,
+            "/memory.": cgroup.build_prefix(),
+        }[name]
+        assert name in Analysis(cluster, version.label, "", tmp_path, prefix=prefix).finish(75).stderr
 
 
 @pytest.mark.parametrize(("index", "name"), [(0, "agent"), (1, "mount server")])
@@ -201,6 +172,7 @@ def test_run_near_the_process_limit_of_a_user_is_refused_or_succeeds(cluster, ve
             result = subprocess.run(
                 command, env=environment, input=content, capture_output=True, timeout=TIMEOUT_SECONDS
             )
-            check_success_or_remedy(result)
+            assert result.returncode in (0, 75) and b"Traceback" not in result.stderr, (limit, result.stderr)
+            assert result.returncode == 0 or b"`ulimit -u`" in result.stderr, (limit, result.stderr)
             statuses.append(result.returncode)
     assert (statuses[0], statuses[-1]) == (75, 0)

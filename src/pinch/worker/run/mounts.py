@@ -17,6 +17,7 @@ from pinch.worker.mount.process import Mount
 from pinch.worker.mount.version_paths import VersionPaths, get_version_path, is_in_private_run
 from pinch.worker.outputs.directory import REJECTED_STATUSES
 from pinch.worker.run.plan import MountPlan
+from pinch.worker.run.survivors import record_run, remove_record
 
 NESTING_REMEDY = "pass --mount-path to the enclosing run"
 
@@ -33,8 +34,11 @@ class RunMounts(contextlib.ExitStack):
         self._mounts: list[Mount] = []
         self._paths: VersionPaths | None = None
         self._has_user_namespace = False
+        self._agent_address = ""
+        self._visible_directories: list[str] = []
 
     def start_servers(self, agent_address: str, settings: AgentSettings, run_id: str) -> None:
+        self._agent_address = agent_address
         if self._plans and self._plans[0].mount_path is None:
             self._paths = VersionPaths(agent_address)
         elif self._plans and is_in_private_run():
@@ -58,6 +62,9 @@ class RunMounts(contextlib.ExitStack):
             else:
                 mount.serve(version, self._paths, plan.is_read_only, input_versions)
                 self.directories.append(mount.directory)
+                if not (self._paths and self._paths.is_private):
+                    record_run(mount.directory, self._agent_address)
+                    self._visible_directories.append(mount.directory)
 
     def _uses_enclosing_mount(self, plan: MountPlan, version: Version) -> bool:
         """Raise UsageError if this run can neither use nor cover the mount that is on the version's path."""
@@ -117,6 +124,9 @@ class RunMounts(contextlib.ExitStack):
         return sum(read_cpu_seconds(mount.server.pid) for mount in self._mounts)
 
     def detach(self) -> None:
+        """Call this once the run's processes have ended."""
+        for directory in self._visible_directories:
+            remove_record(directory)
         for mount in self._mounts:
             mount.detach()
 
