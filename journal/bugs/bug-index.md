@@ -31,12 +31,9 @@ These were found since 0.2.0. Each was reproduced, and has no test yet.
 | --- | --- |
 | If the version has a `.git`, `export --delete` removes the destination's later commits and branches | **Lost data** |
 | An export to `file:/PATH` or `s3:/BUCKET`, with one slash, writes a local directory of that name | Wrong destination, with status 0 |
-| If the launcher and the supervisor are both killed, the command's children can write into a later run's `--mount-path` | **Wrong answer** under two kills. `pkill -9 pinch` no longer kills both |
 | The default disk tier does not give up scratch space that the analysis needs | The analysis gets `ENOSPC` |
-| For a user other than root, a read-only `{results}`, as after `cp -a`, gives 74 | Refusal |
 | `tar://` is refused from a web server without range requests | Refusal |
 | `tar://FILE` without `::` waits for `--timeout`, and exits with 69 instead of 2 | Wait |
-| After status 69, `save` of the output directory recommends `publish` instead of `output adopt` | Message |
 | A notebook's interrupt leaves Zarr's threads waiting for a lost chunk, and in the end every Zarr read waits | Wait |
 | A detached job that shares its script's agent exits with 69 once the script has ended | Failure |
 | After `client.restart()`, a dask worker still refuses another version | Refusal |
@@ -122,6 +119,10 @@ These were found since 0.2.0, and have no file.
 | A failed run's file was saved with another run's results | `integration/test_results_directory::test_concurrent_run_cannot_write_to_the_same_directory` |
 | `publish` accepted a failed run's results | `integration/test_results_directory::test_publish_refuses_a_failed_runs_files_until_they_are_adopted` |
 | The printed `save` command claimed other tasks' regions | `integration/test_save::test_printed_commands_distinguish_regions_from_a_whole_result` |
+| A read-only `{results}` gave 74 | `integration/test_results_directory::test_read_only_results_are_recorded_and_an_unreadable_file_is_named` |
+| After status 69, `save` recommended `publish` instead of `output adopt` | `integration/test_save::test_rejected_writes_are_saved_after_the_printed_adoption` |
+| F357 returned: an append of an output directory kept the files that its run had deleted | `integration/test_publish_output_deletions` |
+| After a kill of both the launcher and the supervisor, a survivor wrote into the rerun's `--mount-path`. One that clears its environment still can, as in a local directory | `integration/test_background_processes::test_rerun_is_refused_while_a_process_of_a_killed_run_could_write_to_it` |
 | `save RUN` refused an adopted run | `integration/test_output_adoption::test_adopted_directory_can_be_saved` |
 | A standing worker read an earlier run's dead mount, with status 0 | `integration/test_mount_server::test_run_is_refused_while_a_worker_holds_an_earlier_mount_of_its_path` |
 | Another user's use of `{data}` went unnoticed | `integration/test_outside_use::test_outside_use_fails_and_fails_the_active_runs` |
