@@ -73,6 +73,17 @@ def test_without_namespaces_a_second_run_is_refused_with_the_remedy(cluster, lab
     )
 
 
+def test_user_s_run_is_refused_while_a_worker_has_a_file_of_the_last_run(
+    cluster, label, on_node, job_directory
+):
+    """Unlike root, the user cannot list the parent of the versions' paths."""
+    script = f"""hold_run first {label} --mount-path data; exec 3< data/value; end_run first
+        pinch run {label} --mount-path data true 3<&- || echo $?
+        exec 3<&-; pinch run {label} --mount-path data -- cat {{data}}/value"""
+    output = run_job(cluster, on_node, job_directory, USER_WITHOUT_NAMESPACES, script).stdout
+    assert output.split() == ["first:0", "2", "one"]
+
+
 @pytest.mark.parametrize("user", USERS_WITH_NAMESPACES)
 def test_doctor_finds_namespaces(cluster, on_node, job_directory, user):
     assert "ok      Mount namespaces" in run_job(cluster, on_node, job_directory, user, "pinch doctor").stdout

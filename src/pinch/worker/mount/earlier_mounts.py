@@ -28,7 +28,9 @@ class MountRecord:
         self._path: str | None = None
         try:
             create_parent_directory()
-            names = os.listdir(parent := get_parent_directory())
+            # Only root can list the parent directory itself.
+            os.makedirs(parent := f"{get_parent_directory()}/.mounts", 0o700, exist_ok=True)
+            names = os.listdir(parent)
         except (OSError, AdmissionError):  # A --mount-path is the remedy for an unusable mount root.
             return
         prefix = f".mount-{zlib.crc32(os.fsencode(directory)):08x}-"
