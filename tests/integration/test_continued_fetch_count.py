@@ -1,7 +1,6 @@
-"""A mount's later agents continue the --max-fetch count, and count no block twice."""
+"""A run's background job continues its --max-fetch count under its limit, and counts no block twice."""
 
 import contextlib
-import json
 import os
 import select
 import signal
@@ -13,14 +12,17 @@ from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
+BACKGROUND_OPTIONS = ["--background-timeout", TIMEOUT_SECONDS]
 CODE = """
     import os, sys, time
     def read_file(name):
         with open(f"{sys.argv[1]}/{name}", "rb", buffering=0) as file:
             print(name, len(file.read()), flush=True)
     read_file("0.bin")
+    parent_pid = os.getpid()
     if not os.fork():
-        sys.stdin.readline()
+        while os.getppid() == parent_pid:
+            time.sleep(0.01)
         for name in ("0.bin", "1.bin", "2.bin"):
             read_file(name)
 """
@@ -37,25 +39,17 @@ def test_background_reader_continues_the_count_and_is_recorded(cluster, tmp_path
         main_label,
         CODE,
         tmp_path,
-        ["--max-fetch", "2.5MiB", "--with", second_label],
+        ["--max-fetch", "2.5MiB", "--with", second_label, *BACKGROUND_OPTIONS],
         [f"{{data:{label.partition('@')[0]}}}"],
         ["sh", "-c", 'exec "$@" 2> "$0"', log_file],
-        {"XDG_STATE_HOME": str(tmp_path / "state")},
     )
-    assert analysis.process.wait(TIMEOUT_SECONDS) == 0
-    print(file=analysis.process.stdin, flush=True)
     for name in ("0.bin", "0.bin", "1.bin"):
         assert analysis.process.stdout.readline() == f"{name} {1 << 20}\n"
     wait_until(lambda: "pinch limit " in log_file.read_text())
     cluster.run_pinch("limit", log_file.read_text().split("pinch limit ")[1].split()[0], "100%")
     assert analysis.process.stdout.readline() == f"2.bin {1 << 20}\n"
-
-    def read_history():
-        texts = [path.read_text() for path in sorted((tmp_path / "state/pinch/runs").iterdir())]
-        return len(texts) == 2 and all(text.endswith("}") for text in texts) and list(map(json.loads, texts))
-
-    assert wait_until(read_history)[1]["distinct_bytes_read"] == 3 << 20
-    assert log_file.read_text().count("transferred") == 2
+    assert analysis.finish().report["distinct_bytes_read"] == 3 << 20
+    assert log_file.read_text().count("transferred") == 1
 
 
 @pytest.mark.parametrize("is_raised", [False, True])
@@ -63,17 +57,19 @@ def test_background_reader_continues_the_count_and_is_recorded(cluster, tmp_path
 def test_background_reader_has_the_limit_of_its_run(
     cluster, tmp_path, is_raised, is_first_dataset, earlier_mib
 ):
-    """The version fits the run's budget, but not the half of it that the background agent has."""
+    """The version fits the run's budget, but not half of it."""
     code = """
-        import os, subprocess, sys
+        import os, subprocess, sys, time
         path, earlier_mib, *limit_command = sys.argv[1:]
         if limit_command:
             subprocess.run([*limit_command, os.environ["PINCH_AGENT"], "100%"], check=True, stdout=2)
         if int(earlier_mib):
             with open(path, "rb") as file:
                 file.read(int(earlier_mib) << 20)
+        parent_pid = os.getpid()
         if not os.fork():
-            sys.stdin.readline()
+            while os.getppid() == parent_pid:
+                time.sleep(0.01)
             with open(path, "rb") as file:
                 print(len(file.read()), flush=True)
     """
@@ -85,15 +81,14 @@ def test_background_reader_has_the_limit_of_its_run(
     arguments += [*PINCH_COMMAND, "limit"] * is_raised
     log_file = tmp_path / "stderr.txt"
     prefix = ["sh", "-c", 'exec "$@" 2> "$0"', log_file]
-    variables = {"XDG_STATE_HOME": str(tmp_path / "state")}
-    analysis = Analysis(cluster, main_label, code, tmp_path, options, arguments, prefix, variables)
+    log_file.touch()
+    analysis = Analysis(cluster, main_label, code, tmp_path, options + BACKGROUND_OPTIONS, arguments, prefix)
     try:
-        assert analysis.process.wait(TIMEOUT_SECONDS) == 0, log_file.read_text()
-        print(file=analysis.process.stdin, flush=True)
         output = analysis.process.stdout
         wait_until(lambda: select.select([output], [], [], 0)[0] or "are stalled" in log_file.read_text())
         assert "are stalled" not in log_file.read_text()
         assert output.readline() == f"{24 << 20}\n"
+        analysis.finish()
     finally:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(analysis.process.pid, signal.SIGKILL)
