@@ -42,6 +42,7 @@ def test_forced_unmount_names_the_readers(cluster, version, tmp_path):
     with start_mount(cluster, version, tmp_path) as mount:
         (tmp_path / "data/first").read_bytes()
         (tmp_path / "data/result").write_text("saved")
+        os.statvfs(tmp_path / "data")  # It follows the asynchronous RELEASE, which the unmount could drop.
         unmount_by_force(tmp_path / "data")
         assert mount.wait(TIMEOUT_SECONDS) == 0
         assert f"Discard their results: {os.getpid()} (" in mount.stderr.read()
