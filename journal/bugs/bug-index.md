@@ -29,7 +29,6 @@ These were found since 0.2.0. Each was reproduced, and has no test yet.
 
 | Symptom | Effect |
 | --- | --- |
-| If the version has a `.git`, `export --delete` removes the destination's later commits and branches | **Lost data** |
 | An export to `file:/PATH` or `s3:/BUCKET`, with one slash, writes a local directory of that name | Wrong destination, with status 0 |
 | The default disk tier does not give up scratch space that the analysis needs | The analysis gets `ENOSPC` |
 | `tar://` is refused from a web server without range requests | Refusal |
@@ -107,6 +106,7 @@ The feature that guessed is gone.
 | F412 | The stop of `pinch mount` cut off an inherited file | `integration/test_mount_command::test_inherited_file_stays_readable_after_the_stop` |
 | F413 | A killed mount kept markers without their rows | `integration/test_mount_command::test_killed_mount_keeps_no_marker_without_its_mapped_row` |
 | F495 | A node did not start on a full disk | `faults/test_full_disks::test_node_starts_with_an_empty_directory_on_a_full_disk` |
+| New | `export --delete` removed later commits from a `.git` that the version has too | `integration/test_export_versions::test_delete_refuses_to_change_a_repository_that_the_version_has` |
 
 These were found since 0.2.0, and have no file.
 

@@ -168,6 +168,33 @@ def test_delete_refuses_to_remove_state(cluster, name, copy, kind):
     assert describe_tree(directory) == before
 
 
+@pytest.mark.parametrize("changed_path", ["a/.git/objects/ab/later", "a/.git/refs/heads/main"])
+@pytest.mark.parametrize("subdirectory", ["", "a/.git"])
+def test_delete_refuses_to_change_a_repository_that_the_version_has(
+    cluster, tmp_path, changed_path, subdirectory
+):
+    name = create_dataset_name()
+    files = {"a/.git/objects/ab/first": b"1", "a/.git/refs/heads/main": b"first", "a/data": b"1"}
+    source = write_tree(tmp_path / "source", files)
+    cluster.run_pinch("publish", source, name, "--include-git")
+    write_tree(source, {"a/extra": b"1"})
+    cluster.run_pinch("export", name, source, "--delete")
+    assert read_files(source) == files
+    write_tree(source, {changed_path: b"later"})
+    location, directory = f"{name}/{subdirectory}", source / subdirectory
+    assert_refused(cluster, source, "git repository", location, directory, "--delete")
+    cluster.run_pinch("export", name, source, "--delete", "--exclude", ".git")
+    assert read_files(source) == files | {changed_path: b"later"}
+
+
+def test_delete_refuses_to_change_a_locked_directory_that_the_version_has(cluster, name, copy):
+    cluster.run_pinch("export", name, copy, "--delete")
+    write_tree(copy, {"a/result": b"mine"})
+    with lock_directory(copy / "a"):
+        assert_refused(cluster, copy, "in use", name, copy, "--delete")
+    cluster.run_pinch("export", name, copy, "--delete")
+
+
 def test_delete_refuses_a_destination_inside_a_storage_node(create_cluster):
     cluster = create_cluster(2)
     label = cluster.publish_files({"a": create_random_bytes(5000, 0)}).label

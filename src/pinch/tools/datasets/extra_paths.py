@@ -55,18 +55,20 @@ def find_protected_path(
     destination: bytes, local_paths: Collection[bytes], mount_points: Collection[bytes]
 ) -> tuple[bytes, str] | None:
     """Return a path that the removal of `local_paths` would damage and that must stay, and what it is."""
-    for directory in iterate_ancestors(destination) if local_paths else ():
-        for local_path in (directory, *(os.path.join(directory, name) for name in CLUSTER_SIGNATURES)):
-            if result := _describe_state(local_path):
-                return result
+    checked_paths: set[bytes] = set()
     for local_path in local_paths:
-        for ancestor in iterate_ancestors(local_path) if mount_points else ():
-            if ancestor in mount_points:
-                return ancestor, "a mount point"
-        if result := _describe_state(local_path):
-            return result
-        if _is_locked_directory(local_path):
-            return local_path, "in use by another process, which has locked it"
+        # The directories above it lose a file too, even those that the version has.
+        for path in iterate_ancestors(local_path):
+            if path in checked_paths:
+                break
+            checked_paths.add(path)
+            if path in mount_points:
+                return path, "a mount point"
+            signatures = [os.path.join(path, name) for name in CLUSTER_SIGNATURES if path != local_path]
+            if result := next(filter(None, map(_describe_state, [path, *signatures])), None):
+                return result
+            if len(path) > len(destination) and _is_locked_directory(path):
+                return path, "in use by another process, which has locked it"
     return None
 
 
