@@ -29,7 +29,6 @@ These were found since 0.2.0. Each was reproduced, and has no test yet.
 
 | Symptom | Effect |
 | --- | --- |
-| An export to `file:/PATH` or `s3:/BUCKET`, with one slash, writes a local directory of that name | Wrong destination, with status 0 |
 | The default disk tier does not give up scratch space that the analysis needs | The analysis gets `ENOSPC` |
 | `tar://` is refused from a web server without range requests | Refusal |
 | `tar://FILE` without `::` waits for `--timeout`, and exits with 69 instead of 2 | Wait |
@@ -107,6 +106,7 @@ The feature that guessed is gone.
 | F413 | A killed mount kept markers without their rows | `integration/test_mount_command::test_killed_mount_keeps_no_marker_without_its_mapped_row` |
 | F495 | A node did not start on a full disk | `faults/test_full_disks::test_node_starts_with_an_empty_directory_on_a_full_disk` |
 | New | `export --delete` removed later commits from a `.git` that the version has too | `integration/test_export_versions::test_delete_refuses_to_change_a_repository_that_the_version_has` |
+| New | A URL with one slash, such as `file:/PATH`, was a local path | `unit/test_url_arguments` |
 
 These were found since 0.2.0, and have no file.
 

@@ -32,8 +32,9 @@ def test_url_is_not_taken_for_a_directory(cluster, label, tmp_path, template):
         arguments = shlex.split(template.format(label=label, prefix=prefix))
         return cluster.run_pinch(*arguments, cwd=tmp_path, check=False)
 
-    result = run_command("s3://bucket")
-    assert (result.returncode, "is a URL" in result.stderr) == (2, True), result.stderr
+    for url in ("s3://bucket", "s3:/bucket"):
+        result = run_command(url)
+        assert (result.returncode, "is a URL" in result.stderr) == (2, True), result.stderr
     assert os.listdir(tmp_path / "s3:/bucket") == ["copy"]
     result = run_command("./s3:/bucket")
     assert result.returncode == 0, result.stderr
@@ -53,7 +54,9 @@ def test_analysis_receives_its_urls(cluster, label):
 def test_source_url_is_never_a_relative_path(cluster, tmp_path):
     name = create_dataset_name()
     write_tree(tmp_path, {"Unknown:/host/a": b"1", "host/a": b"1", "a b/a": b"2"})
-    for url in ("Unknown://host", "file://host"):
+    for url in ("Unknown://host", "Unknown:/host", "file://host"):
         assert cluster.run_pinch("publish", url, name, cwd=tmp_path, check=False).returncode == 2
     cluster.run_pinch("publish", (tmp_path / "a b").as_uri(), name)
     assert cluster.read_files(name) == {"a": b"2"}
+    cluster.run_pinch("publish", f"file:{tmp_path}/host", name, "--allow-removal")
+    assert cluster.read_files(name) == {"a": b"1"}

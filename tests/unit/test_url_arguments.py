@@ -11,6 +11,8 @@ URLS = [
     "s3://bucket/key",
     "S3://bucket",
     "file:///tmp/a",
+    "file:/tmp/b",
+    "s3:/bucket/from-pathlib",
     "simplecache::gs://bucket/a",
     "https://u:secret@host/a",
 ]

@@ -5,7 +5,8 @@ from typing import Any
 
 import click
 
-URL_PATTERN = re.compile(r"([\w+.-]+::)*[A-Za-z][\w+.-]*://")  # fsspec chains protocols with `::`.
+# fsspec chains protocols with `::`. RFC 8089 allows file:/PATH, and pathlib makes s3:/BUCKET of s3://BUCKET.
+URL_PATTERN = re.compile(r"([\w+.-]+::)*[A-Za-z][\w+.-]*://?")
 # The names of the parameters that interpret a URL themselves, or that are free text.
 URL_PARAMETER_NAMES = {"locations", "location", "reference", "placeholder", "message"}
 

@@ -49,10 +49,14 @@ def parse_derivation(
 
 
 def convert_file_url(location: str) -> str:
-    """Return the path of a file:// URL, and any other `location` as it is."""
-    scheme, separator, path = location.partition("://")
-    if not separator or scheme.lower() != "file":
+    """Return the path of a file: URL, and any other valid `location` as it is."""
+    if not (match := URL_PATTERN.match(location)):
         return location
+    if not match[0].lower().startswith("file:/"):
+        if not match[0].endswith("//"):
+            raise UsageError(f"invalid SOURCE {match[0]}...: expected {match[0]}/..., or ./{match[0]}...")
+        return location
+    path = location.partition(":")[2].removeprefix("//")
     if not path.startswith("/"):
         raise UsageError(f"invalid SOURCE {location!r}: expected file:///PATH, without a host")
     return os.fsdecode(unquote_to_bytes(os.fsencode(path)))
