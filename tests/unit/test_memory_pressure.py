@@ -7,12 +7,7 @@ import pytest
 from pinch.common.system import memory_headroom
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import divide_budget
-from pinch.policy.scheduler.memory_pressure import (
-    MIN_SAMPLE_SECONDS,
-    MemoryPressure,
-    MemoryShare,
-    move_margin_to_disk,
-)
+from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure, reserve_process_memory
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent import memory_monitor
 
@@ -75,43 +70,57 @@ def test_samples_are_frequent_only_near_the_limit():
     assert pressure.get_sample_delay(8 << 30) > 0.5
 
 
+def create_monitor(monkeypatch, limit_mib, budget_mib):
+    gauge = Mock(limit_bytes=limit_mib * MIB, read_headroom=lambda: (limit_mib - 50) * MIB)
+    monkeypatch.setattr(memory_monitor, "HeadroomGauge", lambda: gauge)
+    budget = reserve_process_memory(divide_budget(budget_mib * MIB, limit_mib * MIB // 4), limit_mib * MIB)
+    scheduler, arena = Scheduler(budget), Mock(slot_count=budget.memory_slot_count, get_allocated_bytes=int)
+    return memory_monitor.MemoryMonitor(budget, scheduler, arena, Mock()), scheduler
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the memory tier cannot pay for the process")
 @pytest.mark.parametrize(("limit_mib", "budget_mib"), [(256, 16), (192, 36)])
-def test_prediction_process_has_room_beside_a_small_tier_below_512_mib(limit_mib, budget_mib):
-    share = MemoryShare(divide_budget(budget_mib * MIB, budget_mib * MIB), limit_mib * MIB)
-    share.read_bytes = 1024 * MIB
-    assert share.has_room(24 * MIB)
+async def test_prediction_process_has_room_beside_a_small_tier_below_512_mib(
+    monkeypatch, limit_mib, budget_mib
+):
+    assert create_monitor(monkeypatch, limit_mib, budget_mib)[0].max_process_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the memory tier cannot pay for the process")
-def test_prediction_process_has_room_after_the_first_reads_below_512_mib():
-    share = MemoryShare(divide_budget(128 * MIB, 64 * MIB), 256 * MIB)
-    share.read_bytes = MIB
-    assert share.has_room(24 * MIB)
+async def test_prediction_process_has_room_before_the_first_read_below_512_mib(monkeypatch):
+    assert create_monitor(monkeypatch, 256, 128)[0].max_process_count == 1
 
 
 @pytest.mark.parametrize(
-    ("limit_mib", "budget_mib", "moved_mib"),
-    [(128, 40, 6), (256, 128, 5.5), (256, 64, 0), (256, 1024, 0), (512, 160, 0), (24, 8, 0)],
+    ("limit_mib", "budget_mib", "moved_mib", "has_process"),
+    [
+        (128, 40, 6, False),
+        (256, 128, 29.5, True),
+        (256, 64, 30, True),
+        (256, 1024, 22.5, True),
+        (512, 160, 29.7, True),
+        (900, 32, 0, True),
+        (256, 32, 0, False),
+        (24, 8, 0, False),
+    ],
 )
-def test_disk_tier_gets_the_slots_that_the_margin_displaces(limit_mib, budget_mib, moved_mib):
+def test_disk_tier_gets_the_slots_that_the_processes_displace(limit_mib, budget_mib, moved_mib, has_process):
     budget = divide_budget(budget_mib * MIB, limit_mib * MIB // 4)
-    fitted = move_margin_to_disk(budget, limit_mib * MIB)
+    fitted = reserve_process_memory(budget, limit_mib * MIB)
     moved_count = fitted.disk_slot_count - budget.disk_slot_count
     assert moved_count == budget.memory_slot_count - fitted.memory_slot_count
     assert moved_count * BLOCK_BYTES / MIB == pytest.approx(moved_mib, abs=0.1)
+    assert bool(fitted.prediction_bytes) == has_process
 
 
-async def test_tier_shrinks_before_a_prediction_process_starts(monkeypatch):
-    """The agent may get no CPU time for a sample before the process and the analysis have allocated."""
-    gauge = Mock(limit_bytes=256 * MIB, read_headroom=lambda: 200 * MIB)
-    monkeypatch.setattr(memory_monitor, "HeadroomGauge", lambda: gauge)
-    budget = divide_budget(64 * MIB, 64 * MIB)
-    scheduler, arena = Scheduler(budget), Mock(slot_count=budget.memory_slot_count, get_allocated_bytes=int)
-    monitor = memory_monitor.MemoryMonitor(budget, scheduler, arena, Mock())
-    monitor.share.read_bytes = 48 * MIB
-    monitor.reserve_prediction_memory()
-    assert scheduler.cache.slot_count * BLOCK_BYTES == 18 * MIB and not scheduler.cache.excess_count
+async def test_tier_of_a_tiny_worker_grows_with_the_round_trip_and_the_reads(monkeypatch):
+    monitor, scheduler = create_monitor(monkeypatch, 256, 128)
+    sizes_mib = []
+    for round_trip_seconds, read_mib in [(0, 1), (0.01, 1), (0, 50), (0, 100)]:
+        scheduler.link.round_trip_seconds = round_trip_seconds
+        scheduler.block_clock = read_mib * MIB // BLOCK_BYTES
+        monitor._sample_memory()
+        sizes_mib.append(round(scheduler.cache.slot_count * BLOCK_BYTES / MIB))
+    assert sizes_mib == [7, 17, 20, 26]
 
 
 def test_refetches_count_as_avoidable_before_they_are_read():

@@ -21,6 +21,7 @@ class Budget(NamedTuple):
     memory_slot_count: int
     disk_slot_count: int
     metadata_bytes: int  # Manifest pages, trace segments, plans and the readers' access logs.
+    prediction_bytes: int = 0  # On a small worker, the memory that the tier leaves to a prediction process.
 
     @property
     def page_bytes(self) -> int:

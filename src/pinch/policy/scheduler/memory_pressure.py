@@ -3,8 +3,8 @@
 The input is samples of the *usable* memory: the headroom plus what the memory tier has allocated. The tier
 gets the recent minimum, less a reserve that covers the allocations of the analysis until the agent reacts.
 
-On a small worker, an analysis can allocate all that is left between two samples. There `MemoryShare` also
-bounds the tier and the prediction processes together, which needs no reaction.
+On a small worker, an analysis can allocate all that is left between two samples. There the tier is smaller
+from the start by what the prediction process takes, which needs no reaction.
 """
 
 import math
@@ -23,71 +23,35 @@ TREND_SECONDS = 0.02
 USABLE_RECOVERY_SECONDS, FORECAST_RECOVERY_SECONDS = 10, 0.5
 # Below this size, the prediction and fetch processes end before the memory tier shrinks further.
 ESSENTIAL_TIER_BYTES = 12 << 20
-MIN_TIER_BYTES = 7 << 20  # `MemoryShare` leaves the tier this much.
 SMALL_WORKER_BYTES, TINY_WORKER_BYTES = 1 << 30, 512 << 20
+PREDICTION_PROCESS_BYTES = 24 << 20  # After its imports.
 PROCESS_MARGIN_BYTES = 6 << 20  # What the tier leaves for the launcher, the agent and the mount server.
-MAX_AVOIDABLE_FETCH_BYTES = 4 << 20  # Beyond this `Cache.avoidable_fetch_count`, prediction is suspended.
 
 
-class MemoryShare:
-    """The memory of the tier and the prediction processes together (journal/bug-K14-memory-kills.md).
+def reserve_process_memory(budget: Budget, limit_bytes: int) -> Budget:
+    """Move the memory slots that Pinch's processes displace to the disk tier.
 
-    Below SMALL_WORKER_BYTES it is a quarter of the limit. Below TINY_WORKER_BYTES it is what the tier would
-    have allocated alone, so prediction never takes memory from the analysis.
+    Below SMALL_WORKER_BYTES, the tier and the processes share a quarter of `limit_bytes`. Below
+    TINY_WORKER_BYTES they share the tier's size. A tier that is too small for a prediction process pays
+    only the margin, and only if there is a disk tier already.
     """
-
-    def __init__(self, budget: Budget, limit_bytes: int) -> None:
-        self.read_bytes = 0  # The distinct bytes that the run has read.
-        self.prediction_bytes = 0  # Of the running prediction processes.
-        self.has_margin = True  # False once PROCESS_MARGIN_BYTES alone has caused refetches.
-        self.is_bounded = limit_bytes < SMALL_WORKER_BYTES
-        self._is_tiny = limit_bytes < TINY_WORKER_BYTES
-        table_bytes = (budget.memory_slot_count + budget.disk_slot_count) * SLOT_OVERHEAD_BYTES
-        self._total_bytes = limit_bytes // 4 - budget.metadata_bytes - table_bytes
-        if self._is_tiny:
-            margin_bytes = budget.disk_slot_count * DISK_SLOT_MARGIN_BYTES
-            self._total_bytes = budget.memory_slot_count * BLOCK_BYTES + margin_bytes
-        self._suspension_read_bytes = 0 if self._is_tiny else -math.inf
-
-    @property
-    def max_tier_bytes(self) -> float:
-        return max(self._get_max_tier_bytes(self.prediction_bytes), MIN_TIER_BYTES)
-
-    @property
-    def is_exceeded(self) -> bool:
-        """Whether the prediction processes have grown so much that they must end."""
-        return self.prediction_bytes > 0 and self._get_max_tier_bytes(self.prediction_bytes) < MIN_TIER_BYTES
-
-    def has_room(self, process_bytes: int) -> bool:
-        """Whether another prediction process may start."""
-        new_bytes = self.read_bytes - self._suspension_read_bytes - PROCESS_MARGIN_BYTES - process_bytes
-        tier_bytes = self._get_max_tier_bytes(self.prediction_bytes + process_bytes)
-        return min(new_bytes, tier_bytes) >= ESSENTIAL_TIER_BYTES
-
-    def suspend_prediction(self) -> None:
-        """Start no process until the run has read more new data than that process would displace."""
-        self._suspension_read_bytes = self.read_bytes
-
-    def _get_max_tier_bytes(self, prediction_bytes: int) -> float:
-        if not self.is_bounded:
-            return math.inf
-        total_bytes = self._total_bytes
-        if self._is_tiny and prediction_bytes:
-            total_bytes = min(total_bytes, self.read_bytes)
-        margin_bytes = PROCESS_MARGIN_BYTES if self.has_margin or prediction_bytes else 0
-        return total_bytes - margin_bytes - prediction_bytes
-
-
-def move_margin_to_disk(budget: Budget, limit_bytes: int) -> Budget:
-    """Below TINY_WORKER_BYTES, give an existing disk tier the slots that PROCESS_MARGIN_BYTES displaces."""
-    if limit_bytes >= TINY_WORKER_BYTES or not budget.disk_slot_count:
+    if limit_bytes >= SMALL_WORKER_BYTES:
         return budget
-    tier_slot_count = int(MemoryShare(budget, limit_bytes).max_tier_bytes) // BLOCK_BYTES
-    moved_count = max(budget.memory_slot_count - tier_slot_count, 0)
-    return budget._replace(
-        memory_slot_count=budget.memory_slot_count - moved_count,
-        disk_slot_count=budget.disk_slot_count + moved_count,
-    )
+    tier_bytes = budget.memory_slot_count * BLOCK_BYTES
+    table_bytes = (budget.memory_slot_count + budget.disk_slot_count) * SLOT_OVERHEAD_BYTES
+    share_bytes = limit_bytes // 4 - budget.metadata_bytes - table_bytes
+    if limit_bytes < TINY_WORKER_BYTES:
+        share_bytes = tier_bytes + budget.disk_slot_count * DISK_SLOT_MARGIN_BYTES
+    for prediction_bytes in [PREDICTION_PROCESS_BYTES] + [0] * (budget.disk_slot_count > 0):
+        remaining_bytes = share_bytes - PROCESS_MARGIN_BYTES - prediction_bytes
+        if remaining_bytes >= ESSENTIAL_TIER_BYTES:
+            moved_count = max(tier_bytes - remaining_bytes, 0) // BLOCK_BYTES
+            return budget._replace(
+                memory_slot_count=budget.memory_slot_count - moved_count,
+                disk_slot_count=budget.disk_slot_count + moved_count,
+                prediction_bytes=prediction_bytes,
+            )
+    return budget
 
 
 class MemoryPressure:

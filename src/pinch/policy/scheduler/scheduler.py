@@ -78,7 +78,7 @@ class Scheduler:
         self._recent = RecentBlocks(self._recent_count)
         self._demand_reserve = budget.max_request_blocks + self._recent_count
         self.min_slot_count = min(self._demand_reserve + BATCH_BLOCKS, slot_count)
-        self._block_clock = 0
+        self.block_clock = 0  # The blocks read, except repeats of the most recent.
         self._completed_count = 0
         self._checked_access_index = self._paused_access_index = -1
         self._streams: list[int] = []  # Most recent first.
@@ -155,7 +155,7 @@ class Scheduler:
         self._outdated_keys.extend(keys)
 
     def start_plan(self, prediction: Prediction, file_id_base: int) -> Plan:
-        plan = Plan(prediction, file_id_base, self._recent_count, self._block_clock, self.access_index)
+        plan = Plan(prediction, file_id_base, self._recent_count, self.block_clock, self.access_index)
         self.statistics.setdefault(prediction.source, SourceStatistics())
         if len(self.plans) >= MAX_PLAN_COUNT + 2 * (self.stream_count - 1):
             self.cancel_plan(
@@ -185,7 +185,7 @@ class Scheduler:
         if not new_keys:
             return None
         self.access_index += 1
-        self._block_clock += len(new_keys)
+        self.block_clock += len(new_keys)
         self._count_streams(stream)
         uncached_keys = set(filter(self.cache.is_uncached, new_keys))
         is_absent = not uncached_keys <= self.cache.unread
@@ -444,7 +444,7 @@ class Scheduler:
             room = max(room, min(spare_count, share - plan.pinned_count))
         credit = plan.credit
         if plan.prediction.is_open_ended and not plan.is_sparse:
-            share_blocks = OPEN_ENDED_WINDOW_SHARE * self._block_clock
+            share_blocks = OPEN_ENDED_WINDOW_SHARE * self.block_clock
             credit = min(credit, max(share_blocks, plan.prediction.min_open_ended_blocks))
         room = min(room, credit - plan.pinned_count)
         # Waiting for a batch lets adjacent blocks share a request.

@@ -9,6 +9,7 @@ from collections.abc import Coroutine
 from typing import TYPE_CHECKING
 
 from pinch.common.errors import AdmissionError, NotFoundError, PinchError
+from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.digest import BLOCK_BYTES
@@ -17,6 +18,7 @@ from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import UNLIMITED_BYTES, resolve_max_fetch
+from pinch.policy.scheduler.memory_pressure import reserve_process_memory
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.disk import DiskTier
@@ -25,7 +27,7 @@ from pinch.worker.agent.earlier_runs import SCAN_TIMEOUT_SECONDS, check_earlier_
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
-from pinch.worker.agent.memory_monitor import MemoryMonitor, fit_budget_to_cgroup
+from pinch.worker.agent.memory_monitor import MemoryMonitor
 from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS
 from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
@@ -84,18 +86,16 @@ class Agent:
         self._is_finished = False
         self._poll_seconds = MIN_POLL_SECONDS
         self._admissions = admissions
-        nominal_budget = budget
+        if lease is not None:  # The shared store holds what the processes displace.
+            budget = reserve_process_memory(budget, HeadroomGauge().limit_bytes)._replace(disk_slot_count=0)
         self._scratch_file = None
         if budget.disk_slot_count:
             size, is_reserved = budget.disk_slot_count * BLOCK_BYTES, settings.budget_bytes is not None
             self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
-            fitted_budget = fit_budget_to_cgroup(budget)
-            if self._scratch_file.try_extend(fitted_budget.disk_slot_count * BLOCK_BYTES):
-                budget = fitted_budget
         self._arena = GuardedArena(budget.memory_slot_count)
         disk_file = self._scratch_file if lease is None else lease.lane.store.file
         scheduler = Scheduler(budget)
-        self._memory = MemoryMonitor(nominal_budget, scheduler, self._arena, self._schedule_step)
+        self._memory = MemoryMonitor(budget, scheduler, self._arena, self._schedule_step)
         self._fetch_processes = ProcessPool(
             settings.config.ca_certificate,
             self._arena,
@@ -225,7 +225,6 @@ class Agent:
         self._reads.check_misses()
         self._page_requests.retry_blocked_requests()
         self._traffic_notice.check_traffic()
-        self._memory.share.read_bytes = sum(session.read_blocks.size for session in self._sessions)
         # Slow down gradually, so that a reader with pauses is still followed closely.
         self._poll_seconds = (
             self._reads.poll_seconds if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
@@ -397,6 +396,6 @@ class Agent:
             self._inference_hosts.append(
                 InferenceHost(session, self._services, self._arena, self._lookahead, self._memory)
             )
-            self._inference_hosts[-1].attach()
+            self._inference_hosts[-1].attach(admission.traces)
         session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()

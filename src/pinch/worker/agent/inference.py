@@ -26,6 +26,7 @@ from pinch.common.system.resources import get_memory_limit
 from pinch.model.access import Extent, get_block_keys
 from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
 from pinch.model.manifest import File, PageMissingError
+from pinch.model.protocol import TraceSummary
 from pinch.policy.inference import source
 from pinch.policy.inference.protocol import (
     FRAME_HEADER,
@@ -40,16 +41,16 @@ from pinch.policy.inference.protocol import (
 )
 from pinch.policy.predictors.base import Priority
 from pinch.policy.predictors.index import MAX_INDEX_FILE_COUNT
+from pinch.policy.scheduler.memory_pressure import PREDICTION_PROCESS_BYTES
 from pinch.policy.scheduler.plan import Plan, Prediction
 from pinch.worker.agent.lookahead_access import LookaheadAccess
-from pinch.worker.agent.memory_monitor import PREDICTION_PROCESS_BYTES, MemoryMonitor
+from pinch.worker.agent.memory_monitor import MemoryMonitor
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.ipc.arena import ArenaWriter
 
 MEMORY_CHECK_SECONDS = 0.05
 DATA_SHARE = 1 / 8  # Of the worker's memory, which a process may allocate beyond its imports.
 MIN_DATA_BYTES, MAX_DATA_BYTES = 32 << 20, 1 << 30
-MAX_PROCESS_COUNT = 4  # Each dataset has its own.
 IDLE_SECONDS = 0.25  # After this long without reads, a process yields its memory to another dataset's.
 MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.25, 30
 FORECAST_ID_BITS = 40
@@ -142,11 +143,21 @@ class InferenceHost:
         self._index_reads: dict[str, source.Read] = {}  # What a later process must learn again.
         self._plans: list[Plan] = []
 
-    def attach(self) -> None:
+    def attach(self, traces: list[TraceSummary]) -> None:
+        """Unless one of `traces` is of the run's command, start the process with the analysis."""
         self._memory.shortage_callbacks.append(self._kill_process)
         self._predictor.on_index = self._start_early
         self._predictor.on_reads = self._announce_reads
         self._session.predictors.table.read_cached = self._read_cached
+        settings = self._services.settings
+        if (
+            (query := settings.trace_query)
+            and settings.is_prefetch_enabled
+            and not self._session.file_id_base
+        ):
+            self._is_used = all(trace.query.command_key != query.command_key for trace in traces)
+            if self._is_used:
+                self._start_early()
 
     def get_cpu_seconds(self) -> float:
         return self._ended_cpu_seconds + (read_cpu_seconds(self._process_id) if self._process_id else 0)
@@ -212,11 +223,8 @@ class InferenceHost:
         """Return whether a process can start, after ending those of idle datasets if that is necessary."""
         while True:
             needed_bytes = PREDICTION_PROCESS_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
-            if (
-                len(_running_hosts) < MAX_PROCESS_COUNT
-                and self._memory.pressure.spare_bytes >= needed_bytes
-                and self._memory.share.has_room(PREDICTION_PROCESS_BYTES)
-            ):
+            memory = self._memory
+            if len(_running_hosts) < memory.max_process_count and memory.pressure.spare_bytes >= needed_bytes:
                 return True
             other = min(_running_hosts, key=lambda host: host._last_read_time, default=None)
             if other is None or self._last_read_time - other._last_read_time < IDLE_SECONDS:
@@ -230,13 +238,11 @@ class InferenceHost:
         descriptors = {REQUEST_DESCRIPTOR: other_end.fileno(), READS_DESCRIPTOR: other_reads_end.fileno()}
         if self._access.resolve_scope() and self._access.descriptor is not None:
             descriptors[OWNER_DESCRIPTOR] = self._access.descriptor
-        self._memory.reserve_prediction_memory()
         with other_end, other_reads_end:
             process_id = self._process_id = spawn_process(descriptors)
         self._process_count += 1
         self._is_starting = True
         _running_hosts.add(self)
-        self._memory.add_prediction_process(process_id, self._kill_process)
         sender = self._services.start_prediction_task(self._send_reads(own_reads_end))
         try:
             # Under memory pressure the kernel kills this process before the analysis.
@@ -255,7 +261,6 @@ class InferenceHost:
                 await asyncio.to_thread(os.waitpid, process_id, 0)
             finally:
                 _running_hosts.remove(self)
-                self._memory.remove_prediction_process(process_id)
 
     def _clear_announcement(self) -> None:
         self._has_reads.clear()

@@ -4,7 +4,7 @@ No OOM kill is acceptable: cgroup v2 may kill the whole group, and batch systems
 """
 
 import asyncio
-import mmap
+import math
 import time
 from collections.abc import Callable
 
@@ -12,10 +12,10 @@ from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.memory_pressure import (
-    MAX_AVOIDABLE_FETCH_BYTES,
+    PROCESS_MARGIN_BYTES,
+    SMALL_WORKER_BYTES,
+    TINY_WORKER_BYTES,
     MemoryPressure,
-    MemoryShare,
-    move_margin_to_disk,
 )
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.ipc.arena import ArenaWriter
@@ -23,20 +23,9 @@ from pinch.worker.ipc.arena import ArenaWriter
 RELEASE_BATCH_SLOTS = 2048  # A larger batch has more adjacent slots, but its first memory is free later.
 MIN_GROWTH_SLOTS = 16
 EXHAUSTED_SAMPLE_SECONDS = 0.05  # With nothing left to free, a sample can only show more headroom.
-PREDICTION_PROCESS_BYTES = 24 << 20  # After its imports.
-
-
-def measure_prediction_bytes(process_id: int) -> int:
-    try:
-        with open(f"/proc/{process_id}/statm", "rb", buffering=0) as file:
-            resident_count, shared_count = map(int, file.read(256).split()[1:3])
-    except OSError:  # The agent has no descriptor left, or /proc hides the process.
-        return PREDICTION_PROCESS_BYTES
-    return max((resident_count - shared_count) * mmap.PAGESIZE, PREDICTION_PROCESS_BYTES)
-
-
-def fit_budget_to_cgroup(budget: Budget) -> Budget:
-    return move_margin_to_disk(budget, HeadroomGauge().limit_bytes)
+MAX_PREDICTION_PROCESS_COUNT = 4  # Each dataset has its own.
+MAX_AVOIDABLE_FETCH_BYTES = 4 << 20  # Beyond this `Cache.avoidable_fetch_count`, the tier is too small.
+WINDOW_ROUND_TRIPS = 2
 
 
 class MemoryMonitor:
@@ -45,8 +34,13 @@ class MemoryMonitor:
     ) -> None:
         self._gauge = HeadroomGauge()
         self.pressure = MemoryPressure(arena.slot_count * BLOCK_BYTES)
-        self.share = MemoryShare(budget, self._gauge.limit_bytes)
-        self._prediction_processes: dict[int, Callable[[], None]] = {}  # By process ID, what kills each.
+        limit_bytes = self._gauge.limit_bytes
+        is_small = limit_bytes < SMALL_WORKER_BYTES
+        self.max_process_count = (
+            int(budget.prediction_bytes > 0) if is_small else MAX_PREDICTION_PROCESS_COUNT
+        )
+        self._is_growth_delayed = budget.prediction_bytes > 0 and limit_bytes < TINY_WORKER_BYTES
+        self._process_bytes = budget.prediction_bytes + PROCESS_MARGIN_BYTES
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
         self.session_bytes = 0  # What the tier leaves for the state of further datasets.
         self.has_refetches = False  # Whether the tier has been too small since `session_bytes` was set.
@@ -56,18 +50,6 @@ class MemoryMonitor:
         self._loop = asyncio.get_running_loop()
         self._sample_memory()
 
-    def reserve_prediction_memory(self) -> None:
-        """Shrink the tier before a process starts. The reservation lasts until the next sample."""
-        self.share.prediction_bytes += PREDICTION_PROCESS_BYTES
-        self._resize_tier()
-        self._release_slots()
-
-    def add_prediction_process(self, process_id: int, kill_process: Callable[[], None]) -> None:
-        self._prediction_processes[process_id] = kill_process
-
-    def remove_prediction_process(self, process_id: int) -> None:
-        self._prediction_processes.pop(process_id, None)
-
     def set_session_bytes(self, session_bytes: int) -> None:
         self.session_bytes = session_bytes
         if self.has_refetches:  # They would continue until the next sample.
@@ -75,27 +57,19 @@ class MemoryMonitor:
             self._resize_tier()
 
     def check_refetches(self) -> None:
-        """Once the smaller tier doubles the traffic, end the prediction processes, or else use the margin.
-
-        The state of further datasets gives way too, through `has_refetches`.
-        """
+        """Once the smaller tier doubles the traffic, the state of further datasets must give way."""
         cache = self._scheduler.cache
-        if cache.avoidable_fetch_count * BLOCK_BYTES <= MAX_AVOIDABLE_FETCH_BYTES:
-            return
-        self.has_refetches = True
-        cache.reset_avoidable_fetches()
-        if self.share.is_bounded:
-            if not self._prediction_processes:
-                self.share.has_margin = False
-            self._suspend_prediction()
-            self._resize_tier()
+        if cache.avoidable_fetch_count * BLOCK_BYTES > MAX_AVOIDABLE_FETCH_BYTES:
+            self.has_refetches = True
+            cache.reset_avoidable_fetches()
 
-    def _suspend_prediction(self) -> None:
-        self._scheduler.cache.reset_avoidable_fetches()
-        self.share.suspend_prediction()
-        self.share.prediction_bytes = 0
-        while self._prediction_processes:
-            self._prediction_processes.popitem()[1]()
+    def _get_needed_tier_bytes(self) -> float:
+        """A run that has read little has no full tier to pay with, so it gets only what its windows need."""
+        if not self._is_growth_delayed:
+            return math.inf
+        scheduler = self._scheduler
+        window_slot_count = scheduler.min_slot_count + WINDOW_ROUND_TRIPS * scheduler.link.round_trip_blocks
+        return max(window_slot_count * BLOCK_BYTES, scheduler.block_clock * BLOCK_BYTES - self._process_bytes)
 
     def _resize_tier(self) -> None:
         cache, min_count, max_count = (
@@ -104,7 +78,7 @@ class MemoryMonitor:
             self._arena.slot_count,
         )
         budget_bytes = max_count * BLOCK_BYTES - self.session_bytes
-        tier_bytes = int(min(self.pressure.allowed_tier_bytes, self.share.max_tier_bytes, budget_bytes))
+        tier_bytes = int(min(self.pressure.allowed_tier_bytes, self._get_needed_tier_bytes(), budget_bytes))
         slot_count = min(max(tier_bytes // BLOCK_BYTES, min_count), max_count)
         if slot_count < cache.slot_count or cache.slot_count < slot_count >= min(
             cache.slot_count + MIN_GROWTH_SLOTS, max_count
@@ -124,10 +98,6 @@ class MemoryMonitor:
             for callback in self.shortage_callbacks:
                 callback()
         min_count = self._scheduler.min_slot_count
-        if self.share.is_bounded:
-            self.share.prediction_bytes = sum(map(measure_prediction_bytes, self._prediction_processes))
-            if self.share.is_exceeded:
-                self._suspend_prediction()
         self._resize_tier()
         self._release_slots()
         is_exhausted = cache.slot_count == min_count and not cache.excess_count and pressure.spare_bytes < 0

@@ -14,12 +14,14 @@ from pathlib import Path
 from pinch.common.errors import AdmissionError
 from pinch.common.system.disk_probe import is_disk_hung
 from pinch.common.system.linux import F_GET_SEALS, get_file_system_type
+from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import read_descriptor_device, read_process_file
 from pinch.common.system.resources import get_file_size_limit, get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
+from pinch.policy.scheduler.memory_pressure import reserve_process_memory
 from pinch.worker.fetch.block_file import BlockFile, get_free_bytes
 from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
 
@@ -112,15 +114,28 @@ def create_budget_without_disk(budget_bytes: int | None) -> Budget:
 async def resolve_budget_with_timeout(budget_bytes: int | None) -> Budget:
     """Like `resolve_budget`, but without a disk tier if creating a scratch file exceeds the disk's timeout.
 
+    On a small worker, Pinch's processes displace a part of the memory tier if the disk has room for it.
     The reservation of `budget_bytes` has no timeout, since a healthy disk may take long for it.
     """
-    if budget_bytes is None or divide_budget(budget_bytes, get_max_memory_bytes()).disk_slot_count:
+    limit_bytes = HeadroomGauge().limit_bytes
+    if (
+        budget_bytes is None
+        or reserve_process_memory(
+            divide_budget(budget_bytes, get_max_memory_bytes()), limit_bytes
+        ).disk_slot_count
+    ):
         try:
             await asyncio.wait_for(asyncio.to_thread(probe_scratch_disk), DISK_TIMEOUT_SECONDS)
         except TimeoutError:
             print_notice(f"{HUNG_DISK_MESSAGE}, so the cache has no disk tier. {HUNG_DISK_REMEDY}")
             return create_budget_without_disk(budget_bytes)
-    return resolve_budget(budget_bytes)
+    budget = resolve_budget(budget_bytes)
+    fitted_budget = reserve_process_memory(budget, limit_bytes)
+    if fitted_budget.disk_slot_count > budget.disk_slot_count:
+        max_disk_bytes = min(get_free_disk_bytes(get_cache_directory()), get_file_size_limit())
+        if fitted_budget.disk_slot_count * BLOCK_BYTES > max_disk_bytes:
+            return budget
+    return fitted_budget
 
 
 def get_free_disk_bytes(directory: Path) -> int:
@@ -209,23 +224,6 @@ class ScratchFile(BlockFile):
             ) from None
         with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
             fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
-        self._directory, self._size, self._is_reserved = directory, size, is_reserved
-
-    def try_extend(self, size: int) -> bool:
-        """Before the first write, grow to `size` bytes if the file is on a disk that allows it."""
-        if size <= self._size:
-            return True
-        try:
-            if size > get_file_size_limit() or is_in_memory(self.descriptor, self._directory):
-                return False
-            if self._is_reserved:
-                if get_free_bytes(self.descriptor) < size - self._size:
-                    return False
-                os.posix_fallocate(self.descriptor, self._size, size - self._size)
-        except OSError:
-            return False
-        self._size = size
-        return True
 
     def close(self) -> None:
         self._file.close()
