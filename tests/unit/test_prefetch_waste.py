@@ -4,7 +4,12 @@ import random
 
 import pytest
 
+from pinch.model.digest import BLOCK_BYTES
+from pinch.model.manifest import Entry, File
+from pinch.policy.predictors.base import Priority
 from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.plan import Prediction
+from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.simulator.link import LinkProfile
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
@@ -94,3 +99,22 @@ def test_shard_of_strided_reads_fetches_little_more_than_it_needs(round_trip_sec
     reads = [Read(b"data.bin", (100 + index) * MIB, MIB // 4, 0.001) for index in range(48)]
     budget = divide_budget(128 * MIB, 64 * MIB)
     assert measure_traffic_ratio({b"data.bin": 1024 * MIB}, [reads], budget, round_trip_seconds) < 1.4
+
+
+@pytest.mark.parametrize("is_decoded", [False, True])
+def test_blocks_that_a_decoder_has_read_do_not_count_as_waste(is_decoded):
+    """Once they did, the chunk table of an HDF5 file could not be fetched beside a wasteful guess."""
+    scheduler = Scheduler(divide_budget(8 << 20, 8 << 20))
+    block_count = 4 * scheduler.cache.capacity
+    file = File(0, b"index.h5", Entry(0, block_count * BLOCK_BYTES, 0))
+    fetched_count = 0
+    for index in range(block_count):
+        extents = iter([(file, index * BLOCK_BYTES, BLOCK_BYTES)])
+        plan = scheduler.start_plan(Prediction("layout", Priority.READ, extents, 1), 0)
+        for fetch in scheduler.take_instructions():
+            fetched_count += 1
+            scheduler.complete_block(fetch.first_key, BLOCK_BYTES)
+            if is_decoded:
+                scheduler.record_decoder_read(fetch.first_key)
+        scheduler.cancel_plan(plan)
+    assert (fetched_count == block_count) == is_decoded

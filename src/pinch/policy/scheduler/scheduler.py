@@ -199,6 +199,11 @@ class Scheduler:
                 self.cache.unpin(displaced)
         return NewBlocks(new_keys, uncached_keys, is_absent)
 
+    def record_decoder_read(self, key: int) -> None:
+        """A block that the prediction process has read is not wasted, even if the analysis never reads it."""
+        if key in self.cache.unread:
+            self._record_read(key)
+
     def match_plan(self, plan: Plan, blocks: NewBlocks, time: float) -> tuple[int, int, int] | None:
         """Retire the entries that a read confirms or passes. Return the counts for `Plan.record_outcome`."""
         prediction, is_uncached, uncached_keys = plan.prediction, self.cache.is_uncached, blocks.uncached_keys

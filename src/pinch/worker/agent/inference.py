@@ -383,6 +383,7 @@ class InferenceHost:
                     plan = self._start_plan([(file, start, offset + length - start)])
                 await asyncio.sleep(POLL_SECONDS)
             pieces.append(bytes(self._arena.get_slot_view(cache.slots[key])))
+            scheduler.record_decoder_read(key)
         if plan is not None:
             scheduler.cancel_plan(plan)
         return b"".join(pieces)[offset % BLOCK_BYTES :][:length]
