@@ -30,8 +30,6 @@ These were found since 0.2.0. Each was reproduced, and has no test yet.
 | Symptom | Effect |
 | --- | --- |
 | The default disk tier does not give up scratch space that the analysis needs | The analysis gets `ENOSPC` |
-| `tar://` is refused from a web server without range requests | Refusal |
-| `tar://FILE` without `::` waits for `--timeout`, and exits with 69 instead of 2 | Wait |
 | A notebook's interrupt leaves Zarr's threads waiting for a lost chunk, and in the end every Zarr read waits | Wait |
 | A detached job that shares its script's agent exits with 69 once the script has ended | Failure |
 | After `client.restart()`, a dask worker still refuses another version | Refusal |
@@ -107,6 +105,8 @@ The feature that guessed is gone.
 | F495 | A node did not start on a full disk | `faults/test_full_disks::test_node_starts_with_an_empty_directory_on_a_full_disk` |
 | New | `export --delete` removed later commits from a `.git` that the version has too | `integration/test_export_versions::test_delete_refuses_to_change_a_repository_that_the_version_has` |
 | New | A URL with one slash, such as `file:/PATH`, was a local path | `unit/test_url_arguments` |
+| New | `tar://FILE` without `::` waited for `--timeout` | `integration/test_import_archives::test_url_that_names_no_archive_is_refused` |
+| New | `tar://` was refused from a web server without range requests | `integration/test_import_archives::test_archive_is_imported_from_a_server_without_ranges` |
 
 These were found since 0.2.0, and have no file.
 

@@ -12,6 +12,8 @@ import socket
 import subprocess
 import tarfile
 import zipfile
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -22,6 +24,7 @@ from pinch.tools.publisher.remote.source import RemoteSource
 from tests.integration.test_export_versions import assert_refused
 from tests.integration.test_import_sources import DATA, import_url
 from tests.support.cluster import create_dataset_name
+from tests.support.object_store import serve_in_thread
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 
 FILES = create_random_files(4, 100_000, 0)
@@ -308,3 +311,23 @@ def test_zip_member_that_cannot_be_decoded_is_refused(cluster, tmp_path, offset,
     with pytest.raises(UsageError, match=f"b: .*{message}"):
         import_url(cluster, f"zip://::{path}")
     assert import_url(cluster, f"zip://::{path}", "b") == {"a": DATA}
+
+
+@pytest.mark.parametrize("url", ["tar://a.tar", "zip://a.zip", "tar://::study", "zip://::tar://a.tar"])
+def test_url_that_names_no_archive_is_refused(cluster, tmp_path, url):
+    (tmp_path / "a.tar").write_bytes(create_tar(tmp_path, ""))
+    name = create_dataset_name()
+    result = cluster.run_pinch("publish", url, name, "--timeout", "5", cwd=tmp_path, check=False)
+    assert result.returncode == 2, result.stderr
+    cluster.run_pinch("publish", "tar://::a.tar", name, cwd=tmp_path)
+
+
+@pytest.mark.parametrize(("protocol", "archive_format"), [("tar", "tar"), ("tar", "gztar"), ("zip", "zip")])
+def test_archive_is_imported_from_a_server_without_ranges(cluster, tmp_path, protocol, archive_format):
+    files = FILES | {"large": create_random_bytes(2 * CHUNK_BYTES + 1, 1)}
+    source = write_tree(tmp_path / "study", files)
+    path = tmp_path / shutil.make_archive(tmp_path / "archive", archive_format, source)
+    handler = partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    with serve_in_thread(ThreadingHTTPServer(("127.0.0.1", 0), handler)) as port:
+        url = f"{protocol}://::http://127.0.0.1:{port}/{path.name}"
+        assert import_url(cluster, url, sha256=compute_sha256(path)) == files

@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import hashlib
+import io
 import lzma
 import os
 import re
@@ -22,6 +23,7 @@ from pinch.model.manifest import join_path
 from pinch.tools.publisher.placeholders import SUBMODULE_PATH_PATTERN
 from pinch.tools.publisher.remote.archive import Member, TarArchive, ZipArchive, normalize_member_name
 from pinch.tools.publisher.remote.files import ListedPath, RemoteFiles, create_remote_file
+from pinch.tools.publisher.remote.http_files import HttpFileReader, HttpFiles
 from pinch.tools.publisher.remote.timeouts import create_timeout_options
 from pinch.tools.publisher.source import Piece, SourceFile, create_directory, create_source_error
 
@@ -62,6 +64,10 @@ class ArchiveFiles(RemoteFiles):
 
     def _open_stored_file(self, stack: contextlib.ExitStack, url: str) -> IO[bytes]:
         protocol = split_protocol(url.rpartition("::")[2])[0] or "file"
+        if url.startswith(("http://", "https://")):  # fsspec cannot seek without range requests.
+            return stack.enter_context(
+                io.BufferedReader(HttpFileReader(HttpFiles(url, self._timeout_seconds)))
+            )
         options = create_timeout_options(protocol, self._stall_seconds)
         file_system, path = url_to_fs(
             url, skip_instance_cache=True, **({protocol: options} if "::" in url else options)

@@ -7,6 +7,7 @@ import aiohttp
 
 PERMANENT_TYPES = (
     FileNotFoundError,
+    IsADirectoryError,
     NotADirectoryError,
     PermissionError,
     ImportError,

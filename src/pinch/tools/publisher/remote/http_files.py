@@ -1,5 +1,7 @@
 """Reads named files from a web server."""
 
+import io
+import os
 from functools import cached_property, partial
 from http import HTTPStatus
 from typing import Any
@@ -90,13 +92,17 @@ class HttpFiles(RemoteFiles):
             _check_length(response, piece.file)
         return data
 
+    def close_stream(self) -> None:
+        stream, self._stream = self._stream, None
+        if stream:
+            self._file_system.loop.call_soon_threadsafe(stream[0].close)
+
     def _read_from_stream(self, piece: Piece) -> bytes:
         path, offset = piece.file.path, piece.chunk_index * CHUNK_BYTES
+        if self._stream and (self._stream[1] != path or self._stream[2] > offset):
+            self.close_stream()
         stream, self._stream = self._stream, None
         loop = self._file_system.loop
-        if stream and (stream[1] != path or stream[2] > offset):
-            loop.call_soon_threadsafe(stream[0].close)
-            stream = None
         headers = self._create_condition(piece.file)
         response, _, position = stream or (sync(loop, self._send_request, "GET", path, headers), path, 0)
         try:
@@ -138,6 +144,46 @@ class HttpFiles(RemoteFiles):
             response.close()
             raise ValueError(problem)
         return response
+
+
+class HttpFileReader(io.RawIOBase):
+    """The file at a URL. Without range requests, a seek to an earlier chunk restarts the download."""
+
+    def __init__(self, files: HttpFiles) -> None:
+        self._files = files
+        self._file = files.fetch_file(b"")
+        self._offset, self._chunk_index, self._chunk = 0, -1, b""
+        if self._file.size > CHUNK_BYTES:
+            files.probe_ranges(b"")
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        offset += {os.SEEK_SET: 0, os.SEEK_CUR: self._offset, os.SEEK_END: self._file.size}[whence]
+        if offset < 0:
+            raise OSError(f"negative offset {offset}")  # zipfile expects that of a short file.
+        self._offset = offset
+        return offset
+
+    def readinto(self, buffer: Any) -> int:
+        if self._offset >= self._file.size:
+            return 0
+        index, start = divmod(self._offset, CHUNK_BYTES)
+        if index != self._chunk_index:
+            piece = Piece(self._file, index, min(CHUNK_BYTES, self._file.size - index * CHUNK_BYTES))
+            self._chunk_index, self._chunk = index, self._files.read_pieces([piece])[0][0]
+        data = self._chunk[start : start + len(buffer)]
+        buffer[: len(data)] = data
+        self._offset += len(data)
+        return len(data)
+
+    def close(self) -> None:
+        self._files.close_stream()
+        super().close()
 
 
 def _get_name(url: str) -> bytes:

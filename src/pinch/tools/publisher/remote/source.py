@@ -63,6 +63,10 @@ class RemoteSource(Source):
         backend = (
             ArchiveFiles if ARCHIVE_URL_PATTERN.match(url) else BACKENDS.get(protocol.lower(), FsspecFiles)
         )
+        if backend is FsspecFiles and protocol.lower() in ("tar", "zip"):
+            raise UsageError(
+                f"the URL names no archive: write {protocol}://::FILE or {protocol}://DIRECTORY::FILE"
+            )
         self._files = backend(url, timeout_seconds)
         self._archive = self._files if isinstance(self._files, ArchiveFiles) else None
         if sha256 and not self._archive:
