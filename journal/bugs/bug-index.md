@@ -107,6 +107,7 @@ The feature that guessed is gone.
 | New | A URL with one slash, such as `file:/PATH`, was a local path | `unit/test_url_arguments` |
 | New | `tar://FILE` without `::` waited for `--timeout` | `integration/test_import_archives::test_url_that_names_no_archive_is_refused` |
 | New | `tar://` was refused from a web server without range requests | `integration/test_import_archives::test_archive_is_imported_from_a_server_without_ranges` |
+| New | Beside a full disk, `verify` counted absent replicas, and `token revoke` advised reconnecting the node | `faults/test_full_disks` |
 
 These were found since 0.2.0, and have no file.
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import itertools
+import json
 import os
 import random
 import time
@@ -376,3 +377,28 @@ def test_node_starts_with_an_empty_directory_on_a_full_disk(create_cluster, name
             assert_versions_are_intact(cluster, [(version, FILES)])
         finally:
             cluster.kill_nodes(name)
+
+
+def test_verify_counts_only_the_replicas_that_exist_beside_a_full_disk(create_disks):
+    cluster = create_disks("64m", "256m", "256m")
+    version = cluster.publish_files(FILES)
+
+    def get_replica_count():
+        return json.loads(cluster.run_pinch("verify", version.label, "--json").stdout)["replica_count"]
+
+    expected_count = get_replica_count()
+    fill_disk(cluster, FULL_NAME)
+    wait_until_settled(cluster, {FULL_NAME: "full"})
+    assert get_replica_count() == expected_count
+
+
+def test_revocation_names_the_full_disk_that_cannot_save_it(create_disks):
+    cluster = create_disks("64m", "256m", "256m")
+    filler = fill_disk(cluster, FULL_NAME)
+    result = cluster.run_pinch("token", "revoke", "--user=ada", check=False)
+    assert (result.returncode, f"The disk is full on {FULL_NAME}" in result.stderr) == (69, True), (
+        result.stderr
+    )
+    assert "Reconnect" not in result.stderr
+    filler.unlink()
+    cluster.run_pinch("token", "revoke", "--user=ada")

@@ -171,11 +171,16 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
             f"pinch: {user!r} has no listed token: check the spelling. Any unlisted one is revoked.", err=True
         )
     if names := result.unconfirmed_names:
-        raise UnavailableError(
-            f"the revocation is recorded, but {len(names)} storage node(s) have not confirmed: "
-            f"{', '.join(names)}. Each may serve the tokens until it reaches another node. "
-            "Reconnect or remove them, and run this again"
-        )
+        message = f"the revocation is recorded, but {len(names)} storage node(s) have not confirmed: "
+        message += f"{', '.join(names)}. "
+        if len(result.full_names) < len(names):
+            message += "Each may serve the tokens until it reaches another node. Reconnect or remove them. "
+        if result.full_names:
+            message += (
+                f"The disk is full on {', '.join(result.full_names)}, so the revocation applies there only "
+                "until a restart: free space. "
+            )
+        raise UnavailableError(f"{message}Then run this again")
 
 
 def read_token_file(path: Path) -> str:

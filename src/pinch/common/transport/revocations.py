@@ -39,6 +39,7 @@ class RevocationResult(msgspec.Struct, frozen=True):
     unlisted_subjects: list[str]
     storage_node_subjects: list[str] = []  # They name storage nodes, whose own tokens stay valid.
     unconfirmed_names: list[str] = []  # The storage nodes that did not confirm the revocation.
+    full_names: list[str] = []  # Those among them that have no space to save it.
 
 
 class RevocationUpdate(msgspec.Struct, frozen=True):

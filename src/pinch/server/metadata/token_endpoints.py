@@ -24,6 +24,7 @@ from pinch.common.transport.revocations import (
     TokenStatus,
 )
 from pinch.common.transport.server import create_response, get_claims, read_message, require_role
+from pinch.common.transport.status import DiskFullError
 from pinch.common.transport.tasks import CoalescedCall, capture_error, repeat_forever, run_for_each
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import (
@@ -193,8 +194,10 @@ class TokenEndpoints:
         revocations: Revocations = {}
 
         async def complete_revocation(result: RevocationResult) -> web.Response:
-            names, _ = await asyncio.gather(self._push_revocations(revocations), wait_for_lease_expiry())
-            return create_response(msgspec.structs.replace(result, unconfirmed_names=names))
+            result, _ = await asyncio.gather(
+                self._push_revocations(revocations, result), wait_for_lease_expiry()
+            )
+            return create_response(result)
 
         guard = get_request_guard(lambda body: complete_revocation(decode_message(body, RevocationResult)))
         listed = await self._load_tokens()
@@ -245,13 +248,14 @@ class TokenEndpoints:
         logger.info("revoked tokens", extra={"revoked": list(revocations), "requester": requester.subject})
         return await complete_revocation(result)
 
-    async def _push_revocations(self, keys: Collection[str]) -> list[str]:
-        """Send the committed revocations among `keys`, and return the storage nodes that did not confirm."""
+    async def _push_revocations(self, keys: Collection[str], result: RevocationResult) -> RevocationResult:
+        """Send the committed revocations among `keys`. Add the nodes that did not confirm to `result`."""
         await self._renew_lease()
         committed = self._verifier.revocations
         revocations = {key: committed[key] for key in keys if key in committed}
         members = (await self._catalog.read_placement()).members
         unconfirmed_names = {member.name for member in members}
+        full_names: list[str] = []
 
         async def push_revocations(member: Member) -> None:
             request = self._http.send_request(
@@ -261,10 +265,14 @@ class TokenEndpoints:
                 revocations,
                 timeout_seconds=scale_timeout(PUSH_TIMEOUT_SECONDS),
             )
-            if not isinstance(await capture_error(request), PinchError):
+            if isinstance(response := await capture_error(request), DiskFullError):
+                full_names.append(member.name)
+            elif not isinstance(response, PinchError):
                 unconfirmed_names.remove(member.name)
 
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(scale_timeout(MAX_PUSH_SECONDS)):
                 await run_for_each(push_revocations, members, PUSH_CONCURRENCY)
-        return sorted(unconfirmed_names)
+        return msgspec.structs.replace(
+            result, unconfirmed_names=sorted(unconfirmed_names), full_names=sorted(full_names)
+        )

@@ -227,8 +227,8 @@ class _Verification:
                 break
             damaged += result.damaged
             missing += result.missing
-            self.replica_count += len(batch)
-            self.replica_bytes += sum(reference.size for reference in batch)
+            self.replica_count += len(batch) - len(result.missing)
+            self.replica_bytes += sum(item.size for item in batch) - sum(item.size for item in result.missing)
             self._report_bytes(self.replica_bytes)
         return damaged, missing
 
