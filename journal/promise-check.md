@@ -751,3 +751,41 @@ status 2 if it starts on a full disk. `820a07a` does so too (tried with the empt
 The only later change of the source is the timeout of [F493](bugs/bug-F493-slow-receipt-read-fails-commit.md).
 
 Any tester, reviewer or developer that this file credits was a model.
+
+## Full disks and a replica down (a904ea8, 8260c30)
+
+The tester is a model that wrote none of the code. **No version was lost, no read was wrong, and no command hung.**
+
+The promises checked: an acknowledged version has each chunk in 2 failure domains, and reads whole after the loss of any node; a refused publish
+creates no version, and a rerun no duplicate; runs and exports equal the source; `gc` removes nothing that a version needs; publishes and
+repair avoid full disks; a healthy status means two copies.
+
+**Load.** Seven runs of 6 to 9 minutes (four at a904ea8, three at 8260c30), with 3 replicas and 4 to 6 storage nodes, each on a tmpfs or ext4 of 160 MiB.
+In two, a replica was down throughout. Clients published, appended, saved, deleted, collected, verified, ran and exported. Data chunks were counted
+in the nodes' directories, by name and size, at each acknowledgement and in about 1,900 scans. Manifest pages were checked only by reads.
+
+| | Count |
+| --- | --- |
+| Commands; acknowledged versions | 4,698; 769 |
+| Disks filled or freed | 106 rounds, and 518 single changes |
+| Faults beside them | 28 kills, 26 old disks, 25 empty disks, 15 pauses, 12 partitions |
+| Kills of one storage node, each followed by an export of every version | 106 |
+| Violations | 0 |
+
+Two more runs were stopped after 3 minutes, without a violation, because the machine was overloaded. These checks were not tested against mutants.
+Recovery waited for free space four times, with two copies of each chunk: three times only one domain had space, and once a node started on an empty, full disk.
+Two publishes were refused with status 1 about a second after a disk in a second domain had been freed.
+
+**Procedures.** Nine more covered a publish larger than the cluster, a restart with all disks full, drains, growth, successive full substitutes, exhausted inodes,
+a disk that is too small, and damage in a full node's groups. Every chunk had or regained two copies. With all disks full, a publish of an unchanged tree is refused.
+
+**The checker**, with seed 60553, `--isolate`, disk and metadata faults, and 5 storage nodes on 3 machines, found no violation at a904ea8. It had 10 faults of nodes or
+the cluster and 1,621 runs, and no memory cgroup.
+
+**The cluster's 33 fault scripts:** 27 hold unchanged. Five hold, with their controls, after `cat NAME/PATH` became `cat NAME@latest/PATH`, or
+`--allow-damage` became `--remove-damaged`. `join_with_strict_umask` could not run, since `nobody` cannot run this machine's Python.
+
+**Two misleading messages**, with one full disk and no other fault, both still present at bf1751e:
+
+- `pinch verify` says that it has checked 512 replicas, where it says 415 for the same files without a full disk.
+- `pinch token revoke` exits with 69 and says to reconnect or remove the full node, which is connected. It does not name the full disk.
