@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import sys
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from pinch.worker.ipc.memory_access import pin_process
 from pinch.worker.lookahead.containers import iterate_containers
 from pinch.worker.lookahead.files import find_name_rule, list_cores
 from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
-from pinch.worker.lookahead.objects import load_texts
+from pinch.worker.lookahead.objects import iterate_fields, load_texts
 from pinch.worker.lookahead.steps import find_period
 from tests.support.lookahead import run_loop
 
@@ -189,6 +190,18 @@ def test_names_are_decoded_beside_objects_of_other_types(own_memory, neighbor):
     """A batch concatenates the sequences of one segment, so the memory layout decides their neighbors."""
     objects = [neighbor, ["/", "data", "a.png"], "b.png"]
     assert load_texts(own_memory, np.array(list(map(id, objects))))[1:] == ["//data/a.png", "b.png"]
+
+
+def test_fields_of_a_neighbor_in_memory_are_not_an_objects_own(own_memory):
+    class Record:
+        __slots__ = ("first", "second", "third", "fourth")  # noqa: RUF023
+
+    records = [Record() for _ in range(3000)]
+    addresses = set(map(id, records))
+    for index, record in enumerate(records):
+        record.first = record.second = record.third = record.fourth = 1000 + index
+    samples = [address for address in sorted(addresses) if address - sys.getsizeof(record) in addresses][:3]
+    assert [field for field, _ in iterate_fields(own_memory, samples)] == [(16,), (24,), (32,), (40,)]
 
 
 def test_restarted_loop_costs_one_miss():

@@ -19,7 +19,7 @@ OB_TYPE, OB_SIZE, OB_ITEM = 8, 16, 24
 MA_KEYS = 32
 TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS = 32, 40, 168
 HAS_GC, IS_INT, IS_LIST, IS_TUPLE, IS_STR, IS_TYPE = 1 << 14, 1 << 24, 1 << 25, 1 << 26, 1 << 28, 1 << 31
-IS_DICT = 1 << 29
+IS_DICT, HAS_MANAGED_DICT = 1 << 29, 1 << 4
 DIGIT_BITS = 30
 STR_STATE, COMPACT_ASCII = 32, 0b11 << 5
 STR_TRAILER_BYTES = {80: 32, 64: 24}  # By the size of str: its fields that a compact ASCII string omits.
@@ -74,6 +74,8 @@ def get_type(memory: ProcessMemory, address: int) -> Type | None:
     if size == OB_ITEM and not item_bytes and not flags & HAS_GC:
         return Type(Kind.SCALAR)
     if flags & HAS_GC and size <= MAX_OBJECT_BYTES and not item_bytes:
+        if not flags & HAS_MANAGED_DICT:  # The words around it belong to other objects.
+            return Type(Kind.CONTAINER, range(OB_SIZE, size, WORD_BYTES))
         return Type(Kind.CONTAINER, range(-PREHEADER_BYTES, max(size, MAX_OBJECT_BYTES // 2), WORD_BYTES))
     return Type(Kind.OTHER)
 
