@@ -28,10 +28,10 @@ LIST_IMAGES = (
     "f'/data/images/class-{i % 4}/{hashlib.md5(bytes(i)).hexdigest()[:10]}.png' for i in range(3000))\n"
     "ranked = sorted(paths, key=lambda path: path[::-1])[:300]\n"
 )
+DRAW_TASKS = "rows, read_task = draw_rows().tolist(), lambda row: read(770 * row)\n"
 # The threads overtake each other in a seeded order, and not in that of the machine's scheduler.
 THREAD_POOL = """
 from concurrent.futures import ThreadPoolExecutor
-rows = draw_rows().tolist()
 order = (
     start + step
     for start in range(0, 300, 4)
@@ -42,7 +42,7 @@ assert len(indexes) == len(rows)
 def read_row(row):
     gates[indexes[row]].wait()
     try:
-        read(770 * row)
+        read_task(row)
     finally:
         gates[next(order, 0)].set()
 with ThreadPoolExecutor(4) as pool:
@@ -146,7 +146,15 @@ LOOPS = {
             day = starts.searchsorted(index, "right") - 1
             read(128 + 100_000 * (index - starts[day]), 100_000, f"sessions/day-{day}.bin")
     """,
-    "thread pool": "shuffle_interval = 8\n" + THREAD_POOL,
+    "thread pool": DRAW_TASKS + "shuffle_interval = 8\n" + THREAD_POOL,
+    "thread pool over paths": LIST_IMAGES
+    + "rows, read_task, shuffle_interval = [*random.sample(paths, 300)], read_file, 4\n"
+    + THREAD_POOL,
+    "pairs of paths": LIST_IMAGES
+    + "for pair in itertools.islice(itertools.combinations(random.sample(paths, 151), 2), 150):\n"
+    + "    read_file(pair[0]), read_file(pair[1])",
+    "paths that a filter keeps": LIST_IMAGES
+    + "del ranked; random.shuffle(paths)\nfor path in paths[:900:3]: read_file(path)",
     "batches of a parent": """
         def read_batch(rows):
             for row in rows: read(770 * row)
@@ -168,7 +176,7 @@ def test_loop_is_forecast(name):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No order of the reads is that of the list")
 def test_pool_whose_threads_always_overtake_each_other_is_forecast():
-    outcome = run_loop("shuffle_interval = 4\n" + THREAD_POOL, FILE_SIZES)
+    outcome = run_loop(DRAW_TASKS + "shuffle_interval = 4\n" + THREAD_POOL, FILE_SIZES)
     assert outcome.miss_count <= outcome.read_count * 0.1
 
 

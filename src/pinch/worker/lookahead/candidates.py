@@ -23,6 +23,7 @@ SAME_ENCODING_BITS, SAME_LENGTH_BITS, LOOP_START_BITS = 4, 4, 8
 LOOSE_PENALTY_BITS = 8  # Any sequence with similar ups and downs agrees with a loose pattern.
 NEIGHBOR_COUNT = 2 * RECENT_STEP_COUNT
 NAME_COUNT, NAME_BITS = 3, 10
+MAX_NAME_DISTANCE = 24  # In elements, between the names of consecutive steps.
 MIN_MEMBER_COUNT = 14  # By then, a sequence that the steps follow in order has usually been found.
 
 
@@ -107,17 +108,40 @@ def score_restart(sequence: Sequence, steps: list[Step], row: int, previous: Cur
     return (bits - 3 * max(abs(math.log2(jump_ratio)) - 1, 0) if jump_ratio > 0 else 0), pairs
 
 
-def match_names(batch: Batch, space: RankSpace, steps: list[Step]) -> Iterator[Candidate]:
-    steps = steps[-NAME_COUNT:]
-    paths = [step.path for step in steps]
-    for core, *_ in list_cores(paths) if len(steps) == NAME_COUNT else ():
-        indexes = (index for index, text in enumerate(batch.texts) if core in text)
-        for index, direction in itertools.product(itertools.islice(indexes, NEIGHBOR_COUNT), (1, -1)):
-            texts = batch.texts[index::direction][:NAME_COUNT]
-            if len(texts) == NAME_COUNT and (rule := find_name_rule(texts, paths, core)):
-                read_ordinals = NamedFiles(rule, space.get_finder()).read_ordinals
-                column = Column(batch.get_sequence(index, direction < 0), AxisMap(space, 0), read_ordinals)
-                yield Candidate(NAME_COUNT * NAME_BITS, column, list(enumerate(steps)), NAME_BITS)
+def match_names(batch: Batch, history: StepHistory, steps: list[Step]) -> Iterator[Candidate]:
+    """Find a list in which the last new names of `steps` span only names that have been read.
+
+    Threads overtake each other, and a loop may read an earlier name again, so the order need not be exact.
+    """
+    space = history.space
+    assert isinstance(space, RankSpace)
+    first_steps: dict[str, Step] = {}
+    for step in steps:
+        first_steps.setdefault(step.path, step)
+    paths, steps = list(first_steps)[-NAME_COUNT:], list(first_steps.values())[-NAME_COUNT:]
+    for cores in list_cores(paths) if len(paths) == NAME_COUNT else ():
+        anchors = (index for index, text in enumerate(batch.texts) if cores[0] in text)
+        for anchor in itertools.islice(anchors, NEIGHBOR_COUNT):
+            window = batch.get_sequence(anchor).clip_indexes(
+                -min(MAX_NAME_DISTANCE, anchor), min(MAX_NAME_DISTANCE, len(batch.texts) - anchor)
+            )
+            texts = {index: batch.texts[anchor + index] for index in sorted(window, key=abs)}
+            indexes = [next((index for index in texts if core in texts[index]), 0) for core in cores]
+            if not (rule := find_name_rule([texts[index] for index in indexes], paths, cores[0])):
+                continue
+            read_paths = {step.path for step in history.list_steps(4 * MAX_NAME_DISTANCE)}
+            read_indexes = {index for index, text in texts.items() if rule.create_path(text) in read_paths}
+            span = range(min(indexes), max(indexes) + 1)
+            # Each other thread may hold one name. With more unread ones, the loop reads only a selection.
+            if len(set(span) - read_indexes) >= len(history.list_streams()):
+                continue
+            balance = (span.stop in read_indexes) - (span.start - 1 in read_indexes)
+            direction = -1 if (balance or -indexes[-1]) > 0 else 1
+            read_ordinals = NamedFiles(rule, space.get_finder()).read_ordinals
+            column = Column(batch.get_sequence(anchor, direction < 0), AxisMap(space, 0), read_ordinals)
+            pairs = [(direction * index, step) for index, step in zip(indexes, steps, strict=True)]
+            bits = NAME_COUNT * NAME_BITS - math.log2(len(span) / NAME_COUNT)
+            yield Candidate(bits, column, pairs, NAME_BITS)
 
 
 def match_members(batch: Batch, space: Space, steps: list[Step]) -> Iterator[Candidate]:

@@ -78,7 +78,7 @@ class Track:
             return
         if batch.texts and isinstance(space, RankSpace):
             for steps in self._list_orders():
-                yield from match_names(batch, space, steps)
+                yield from match_names(batch, self.history, steps)
         if len(batch.values):
             if self.previous is not None:
                 yield from match_known_map(batch, self.history, self.miss, self.previous)
