@@ -28,6 +28,12 @@ LIST_IMAGES = (
     "f'/data/images/class-{i % 4}/{hashlib.md5(bytes(i)).hexdigest()[:10]}.png' for i in range(3000))\n"
     "ranked = sorted(paths, key=lambda path: path[::-1])[:300]\n"
 )
+DRAW_RECORDS = """
+import types
+paths = [f"sessions/day-{day}.bin" for day in range(6)]
+rows = [(random.randrange(6), random.randrange(2000)) for _ in range(300)]
+def read_frame(path, frame): read(128 + 100_000 * frame, 100_000, path)
+"""
 DRAW_TASKS = "rows, read_task = draw_rows().tolist(), lambda row: read(770 * row)\n"
 # The threads overtake each other in a seeded order, and not in that of the machine's scheduler.
 THREAD_POOL = """
@@ -146,6 +152,18 @@ LOOPS = {
             day = starts.searchsorted(index, "right") - 1
             read(128 + 100_000 * (index - starts[day]), 100_000, f"sessions/day-{day}.bin")
     """,
+    "pairs of a path and a frame": DRAW_RECORDS
+    + "for path, frame in [(paths[day], frame) for day, frame in rows]: read_frame(path, frame)",
+    "matrix of files and frames": DRAW_RECORDS
+    + "rows = np.array(rows)\nfor day, frame in rows: read_frame(paths[day], frame)",
+    "records with a handle": DRAW_RECORDS
+    + "files = [types.SimpleNamespace(path=path) for path in paths]\n"
+    + "for record in [{'file': files[day], 'label': frame % 2, 'frame': frame} for day, frame in rows]:\n"
+    + "    read_frame(record['file'].path, record['frame'])",
+    "epochs of records": DRAW_RECORDS
+    + "for start in range(0, 300, 100):\n"
+    + "    for path, frame in [(paths[day], frame) for day, frame in rows[start : start + 100]]:\n"
+    + "        read_frame(path, frame)",
     "thread pool": DRAW_TASKS + "shuffle_interval = 8\n" + THREAD_POOL,
     "thread pool over paths": LIST_IMAGES
     + "rows, read_task, shuffle_interval = [*random.sample(paths, 300)], read_file, 4\n"

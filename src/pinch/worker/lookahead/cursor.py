@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -10,10 +10,11 @@ import numpy as np
 from pinch.policy.inference.columns import Array
 from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
+from pinch.worker.lookahead.file_keys import FileKeys
 from pinch.worker.lookahead.mapping import START, AxisMap, Sample
 from pinch.worker.lookahead.matching import Pairs
 from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
-from pinch.worker.lookahead.spaces import Box, get_volume
+from pinch.worker.lookahead.spaces import Box, JoinedSpace, get_volume
 from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, StepHistory, join_boxes
 
 MIN_HORIZON, MAX_HORIZON = 128, 2048  # In steps ahead of the foremost reader.
@@ -47,6 +48,7 @@ class Cursor:
         self.pairs = pairs[-SECTION_STEP_COUNT * 4 :]
         self.other_steps: list[Step] = []  # What other readers had read of the sequence when it was found.
         self.is_repeated = False  # It restarts a loop that ran to the end of its sequence.
+        self.file_keys: FileKeys | None = None  # In a joined space.
         self.forecast_id = -1
         self.step_count = len(pairs)
         self._positions = {step.stream: (index, step.number) for index, step in pairs}
@@ -73,8 +75,14 @@ class Cursor:
         return self.columns[0].axis_map.error
 
     @property
+    def needs_file_keys(self) -> bool:
+        return isinstance(self.history.space, JoinedSpace) and self.file_keys is None
+
+    @property
     def is_useful(self) -> bool:
         """Whether its forecast of a step costs less than the miss that it avoids."""
+        if self.needs_file_keys:
+            return False
         is_cheap = (
             self.history.space.is_bytes and self.error <= self.history.space.miss_cost / MAX_WASTE_FACTOR
         )
@@ -127,6 +135,9 @@ class Cursor:
             start, stop = step.box[column.axis_map.axis]
             if column.axis_map.side == START:
                 mask &= (lows < stop) & (highs > start)
+        if self.file_keys:
+            for rank in np.flatnonzero(mask).tolist():
+                mask[rank] = self.file_keys.get_path(self._indexes[rank]) in (None, step.path)
         if not self.is_ordered:
             return bool(mask.any()) and self._add_pair(self._indexes[int(mask.argmax())], step)
         position = self._positions.get(step.stream)
@@ -154,6 +165,8 @@ class Cursor:
         if index not in self._read_indexes:
             for row in range(len(self.columns)):
                 self._add_sample(row, index, step)
+        if self.file_keys and self.file_keys.get_path(index) is None:
+            self._is_outdated |= self.file_keys.add_path(index, step.path)
         self._read_indexes.add(index)
         self._positions[step.stream] = index, step.number
         self.pairs = [*self.pairs[1 - SECTION_STEP_COUNT * 4 :], (index, step)]
@@ -316,7 +329,12 @@ class Cursor:
         extents: list[Extent] = []
         small_extents: set[Extent] = set()  # A library keeps the nodes of its chunk index.
         ends = []
-        for box_count, box_extents in enumerate(space.map_boxes(boxes) if boxes else (), 1):
+        if isinstance(space, JoinedSpace) and self.file_keys:
+            paths = (self.file_keys.get_path(indexes[rank]) for rank in ranks for _ in offsets)
+            groups: Iterable[list[Extent]] = map(space.map_member_box, paths, boxes)
+        else:
+            groups = space.map_boxes(boxes) if boxes else ()
+        for box_count, box_extents in enumerate(groups, 1):
             extents += [extent for extent in box_extents if extent not in small_extents]
             small_extents.update(extent for extent in box_extents[:-1] if extent[2] <= MAX_MINOR_BYTES)
             if not box_count % len(offsets):

@@ -2,8 +2,9 @@
 
 import functools
 import itertools
+import math
 from collections import OrderedDict, deque
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -19,14 +20,15 @@ from pinch.worker.lookahead.files import (
     SeriesSpace,
     get_family,
 )
-from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, Space
+from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, JoinedSpace, Space, get_volume
 from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Visit
 
 SpaceType = TypeVar("SpaceType", bound=Space)
 
 MAX_SPACE_COUNT = 64
+MAX_KIND_COUNT = 8
 SERIES_READ_COUNT = 64
-MIN_SWITCH_COUNT = 6  # Between the files of the last misses, for the files to count as one series.
+MIN_SWITCH_COUNT = 6  # Between the files of the last misses, for the files to be read by one loop.
 
 
 @dataclass
@@ -37,11 +39,25 @@ class Family:
     series: SeriesSpace | None = None
 
 
+@dataclass
+class ArrayKind:
+    """The arrays whose spaces have one kind."""
+
+    visits: deque[tuple[Space, Visit]] = field(default_factory=lambda: deque(maxlen=SERIES_READ_COUNT))
+    joined: JoinedSpace | None = None
+
+
+def are_interleaved(missed_paths: Iterable[str]) -> bool:
+    paths = list(missed_paths)
+    return len(list(itertools.groupby(paths))) > max(MIN_SWITCH_COUNT, len(paths) // 4)
+
+
 class Locator:
     def __init__(self, pages: PageSource, get_pid: Callable[[int], int]) -> None:
         self._get_finder = functools.cache(lambda: FileFinder(pages))
         self._get_pid = get_pid
         self._get_family = functools.lru_cache(MAX_SPACE_COUNT)(lambda key: Family())
+        self._get_array_kind = functools.lru_cache(MAX_KIND_COUNT)(lambda key: ArrayKind())
         self._spaces: OrderedDict[Hashable, Space] = OrderedDict()
         self._read_numbers = itertools.count()
         self._last_paths: dict[int, str] = {}  # By stream.
@@ -60,8 +76,10 @@ class Locator:
                 known = ContiguousArray(read.path, "", 0, (read.file_size,), 0).locate(
                     read.offset, read.length
                 )
-            for space, box in self._locate_in_arrays(known):
-                yield space, self._create_visit(read, number, box)
+            for path, space, box in self._locate_in_arrays(known):
+                yield space, (visit := self._create_visit(read, number, box))
+                if 4 * get_volume(box) <= math.prod(space.sizes):
+                    yield from self._locate_in_joined_space(space, visit._replace(path=path))
             if all(target.path == read.path for target, _ in known):  # It is no chunk of a Zarr array.
                 yield from (
                     (space, self._create_visit(read, number, box)) for space, box in self._locate_file(read)
@@ -80,15 +98,30 @@ class Locator:
             self._spaces.popitem(last=False)
         return space  # type: ignore[return-value]  # A key always has one type of space.
 
-    def _locate_in_arrays(self, locations: list[Location]) -> Iterator[tuple[Space, Box]]:
+    def _locate_in_arrays(self, locations: list[Location]) -> Iterator[tuple[str, Space, Box]]:
         for target, position in locations:
             key = target.path, target.name
             if isinstance(position, tuple):
-                yield self._get_space(key, ByteSpace, target), (position,)
+                yield target.path, self._get_space(key, ByteSpace, target), (position,)
             else:
                 assert isinstance(target, GridTarget)
                 space = self._get_space(key, CellSpace, target)
-                yield from ((space, tuple((index, index + 1) for index in cell)) for cell in position)
+                for cell in position:
+                    yield target.path, space, tuple((index, index + 1) for index in cell)
+
+    def _locate_in_joined_space(self, member: Space, visit: Visit) -> Iterator[tuple[Space, Visit]]:
+        """The positions of a loop over (file, position) records have the same map in every file."""
+        kind = self._get_array_kind(member.kind)
+        kind.visits.append((member, visit))
+        visits = [(member, visit)]
+        if kind.joined is None:
+            missed_paths = (other.path for _, other in kind.visits if other.is_missed)
+            if not (visit.is_missed and are_interleaved(missed_paths)):
+                return
+            kind.joined, visits = JoinedSpace(member), list(kind.visits)
+        for other_member, other in visits:
+            kind.joined.add_member(other.path, other_member)
+            yield kind.joined, other
 
     def _locate_file(self, read: Read) -> Iterator[tuple[Space, Box]]:
         ranks = self._get_space(get_family(read.path), RankSpace, read, self._get_finder)
@@ -111,14 +144,11 @@ class Locator:
         family = self._get_family(get_family(read.path))
         family.reads.append((read, number))
         reads = [(read, number)]
-        if read.is_missed and not (family.series and family.series.has_file(read)):
-            paths = [other.path for other, _ in family.reads if other.is_missed]
-            switches = [path for path, _ in itertools.groupby(paths)]
-            if len(switches) > max(MIN_SWITCH_COUNT, len(paths) // 4):
-                ordinals = [other.ordinal for other, _ in family.reads] + (
-                    family.series.ordinals if family.series else []
-                )
-                family.series, reads = SeriesSpace(read, ordinals, self._get_finder()), list(family.reads)
+        is_outside = read.is_missed and not (family.series and family.series.has_file(read))
+        if is_outside and are_interleaved(other.path for other, _ in family.reads if other.is_missed):
+            ordinals = [other.ordinal for other, _ in family.reads]
+            ordinals += family.series.ordinals if family.series else []
+            family.series, reads = SeriesSpace(read, ordinals, self._get_finder()), list(family.reads)
         for other, other_number in reads:
             if family.series and family.series.has_file(other):
                 yield family.series, self._create_visit(other, other_number, family.series.locate_read(other))

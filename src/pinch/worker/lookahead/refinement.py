@@ -8,6 +8,7 @@ import numpy as np
 from pinch.policy.inference.columns import Array, get_quantile
 from pinch.worker.lookahead.containers import iterate_containers
 from pinch.worker.lookahead.cursor import Column, Cursor
+from pinch.worker.lookahead.file_keys import FileKeys, find_file_keys
 from pinch.worker.lookahead.mapping import START, STOP, AxisMap, Sample, fit_line, get_granule
 from pinch.worker.lookahead.matching import RESIDUAL_MARGIN
 from pinch.worker.lookahead.segments import get_segment
@@ -73,12 +74,18 @@ def needs_table(cursor: Cursor) -> bool:
 
 
 def needs_refinement(cursor: Cursor) -> bool:
-    return cursor.is_ordered and (needs_table(cursor) or bool(list_missing_maps(cursor)))
+    return cursor.is_ordered and (
+        needs_table(cursor) or cursor.needs_file_keys or bool(list_missing_maps(cursor))
+    )
 
 
-def add_siblings(cursor: Cursor) -> None:
-    for sibling in iterate_siblings(cursor.columns[0].sequence) if list_missing_maps(cursor) else ():
+def add_siblings(cursor: Cursor, previous_keys: FileKeys | None = None) -> None:
+    """`previous_keys` are those of the loop that `cursor` restarts."""
+    sequence = cursor.columns[0].sequence
+    for sibling in iterate_siblings(sequence) if list_missing_maps(cursor) else ():
         add_column(cursor, sibling)
+    if cursor.needs_file_keys:
+        cursor.file_keys = find_file_keys(sequence, iterate_siblings(sequence), cursor.pairs, previous_keys)
 
 
 def add_column(cursor: Cursor, sequence: Sequence) -> None:
@@ -96,8 +103,11 @@ def add_column(cursor: Cursor, sequence: Sequence) -> None:
 
 
 def add_container(cursor: Cursor, container: Sequence) -> None:
-    if aligned := align_sequence(container, cursor.columns[0].sequence):
+    sequence = cursor.columns[0].sequence
+    if aligned := align_sequence(container, sequence):
         add_column(cursor, aligned)
+        if cursor.needs_file_keys:
+            cursor.file_keys = find_file_keys(sequence, [aligned], cursor.pairs, None)
     if container.encoding.content is not Content.NAME:
         add_table(cursor, container)
 

@@ -3,14 +3,17 @@
 import itertools
 import math
 import mmap
+from collections import OrderedDict
 from collections.abc import Hashable, Iterator
 
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
 from pinch.policy.inference.targets import GridTarget, LinearTarget
+from pinch.policy.predictors.lru import touch_entry
 
 Box = tuple[tuple[int, int], ...]  # (start, stop) on each axis.
 
 MAX_CELL_COUNT = 1024  # Of one step.
+MAX_MEMBER_COUNT = 256
 
 
 class Space:
@@ -69,6 +72,30 @@ class CellSpace(Space):
                 yield list(itertools.chain.from_iterable(parts))
             if len(parts) < len(cells):
                 return
+
+
+class JoinedSpace(Space):
+    """Positions within any of several arrays of one kind. Another field of a record selects the array."""
+
+    def __init__(self, model: Space) -> None:
+        super().__init__(("joined", model.kind), ("joined", model.kind), model.sizes)
+        self.is_bytes, self.merges_threads = model.is_bytes, model.merges_threads
+        self.tolerance, self.miss_cost = model.tolerance, model.miss_cost
+        self._members: OrderedDict[str, Space] = OrderedDict()  # By path.
+
+    def add_member(self, path: str, member: Space) -> None:
+        self._members.pop(path, None)
+        touch_entry(self._members, path, lambda: member, MAX_MEMBER_COUNT)
+        self.sizes = tuple(map(max, self.sizes, member.sizes))
+
+    def list_scales(self, axis: int) -> list[float]:
+        return next(reversed(self._members.values())).list_scales(axis)
+
+    def map_member_box(self, path: str | None, box: Box) -> list[Extent]:
+        if path is None or (member := self._members.get(path)) is None:
+            return []
+        box = tuple((start, min(stop, size)) for (start, stop), size in zip(box, member.sizes, strict=True))
+        return next(member.map_boxes([box]), []) if all(start < stop for start, stop in box) else []
 
 
 def list_cells(box: Box) -> list[tuple[int, ...]]:

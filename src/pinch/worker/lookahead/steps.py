@@ -5,7 +5,7 @@ from collections import deque
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from pinch.worker.lookahead.spaces import Box, Space
+from pinch.worker.lookahead.spaces import Box, JoinedSpace, Space
 
 MAX_STEP_COUNT = 512
 RECENT_STEP_COUNT = 32
@@ -116,11 +116,15 @@ class StepHistory:
         last, gap = self._last_steps.get(stream), self.space.tolerance - 1
         if last is None:
             return None
+
+        def is_same_array(step: Step) -> bool:
+            return step.path == visit.path or not isinstance(self.space, JoinedSpace)
+
         candidates = [last]
         if self.space.merges_threads and len(self.space.sizes) > 1:
             candidates += itertools.islice(reversed(self.steps), CONCURRENT_STEP_COUNT)
         for step in candidates:
-            if step.stream == stream and are_adjacent(step.box, visit.box, gap):
+            if step.stream == stream and is_same_array(step) and are_adjacent(step.box, visit.box, gap):
                 box = join_boxes(step.box, visit.box)
                 if 0 < self.grouping.max_length < box[0][1] - box[0][0]:
                     return None

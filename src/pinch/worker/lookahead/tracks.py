@@ -96,7 +96,7 @@ class Track:
             cursor.is_repeated = previous.is_finished and column.sequence.bounds != UNBOUNDED
         cursor.start_following()
         if cursor.is_ordered:
-            add_siblings(cursor)
+            add_siblings(cursor, previous.file_keys if previous else None)
         steps = {step for _, step in candidate.pairs[-NAME_COUNT:]}
         rivals = [other for other in self.cursors if other.last_step in steps]
         if not cursor.is_useful and any(2 * cursor.error >= other.error for other in rivals):
