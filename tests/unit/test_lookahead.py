@@ -240,6 +240,15 @@ def test_restarted_loop_costs_one_miss():
     assert outcome.unused_share < 0.1
 
 
+def test_restart_is_found_at_the_short_read_that_fills_a_buffer():
+    outcome = run_loop("""
+        for _ in range(30):
+            for row in draw_rows(8):
+                read(770 * row, 1000), read(770 * row + 1000, 100_000)
+    """)
+    assert outcome.miss_count <= 2 * 8 + 30
+
+
 def test_positions_drawn_before_each_read_cause_no_forecast():
     outcome = run_loop("for _ in range(40): read(770 * random.randrange(1_000_000))")
     assert outcome == (40, 40, 0)

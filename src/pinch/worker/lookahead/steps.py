@@ -61,7 +61,7 @@ class StepHistory:
         self._minor_length = 0
 
     def add_visit(self, visit: Visit) -> Step | None:
-        """Return the visit's step the first time that it is longer than a file format's metadata."""
+        """Return the visit's step the first time that it is, or will be, longer than a format's metadata."""
         stream = visit.pid if self.space.merges_threads else visit.stream
         step = self._extend_step(visit, stream)
         if step is None:
@@ -78,7 +78,7 @@ class StepHistory:
                     other.length for other in itertools.islice(reversed(self.steps), RECENT_STEP_COUNT)
                 )
                 self._minor_length = min(lengths[-2:][0] // 16, MAX_MINOR_BYTES)
-        if step.is_reported or step.length <= self._minor_length:
+        if step.is_reported or (step.length <= self._minor_length and not self._expects_growth(step)):
             return None
         step.is_reported = True
         return step
@@ -90,7 +90,9 @@ class StepHistory:
         steps = (
             step
             for step in reversed(self.steps)
-            if step.length > self._minor_length and stream in (None, step.stream) and pid in (None, step.pid)
+            if step.length > self._minor_length
+            or (step.is_reported and step is self._last_steps.get(step.stream))
+            if stream in (None, step.stream) and pid in (None, step.pid)
         )
         return list(itertools.islice(steps, count))[::-1]
 
@@ -111,6 +113,16 @@ class StepHistory:
         if offsets := find_period([step.box[0][0] for step in steps], self.space.tolerance - 1):
             groupings.append(Grouping(offsets=offsets))
         return groupings
+
+    def _expects_growth(self, step: Step) -> bool:
+        """A buffered file first fills its buffer, and reads the rest only after that miss has returned."""
+        if not step.is_missed:
+            return False
+        earlier = (
+            other for other in reversed(self.steps) if other.stream == step.stream and other is not step
+        )
+        lengths = [other.length for other in itertools.islice(earlier, MIN_PERIOD_COUNT)]
+        return len(lengths) == MIN_PERIOD_COUNT and min(lengths) > self._minor_length
 
     def _extend_step(self, visit: Visit, stream: int) -> Step | None:
         last, gap = self._last_steps.get(stream), self.space.tolerance - 1
