@@ -3,6 +3,7 @@
 import hashlib
 import os
 import sys
+import textwrap
 
 import numpy as np
 import pytest
@@ -247,6 +248,26 @@ def test_restart_is_found_at_the_short_read_that_fills_a_buffer():
                 read(770 * row, 1000), read(770 * row + 1000, 100_000)
     """)
     assert outcome.miss_count <= 2 * 8 + 30
+
+
+def test_files_that_are_read_beside_each_listed_one_are_forecast():
+    """Neither the masks' ranks nor their names are in memory, and the movies are read only at their start."""
+    sizes = dict.fromkeys(IMAGES, 30_000)
+    for index, path in enumerate(IMAGES):
+        stem = path.removeprefix("images/").removesuffix(".png")
+        sizes |= {f"labels/{stem}_mask.npy": 30_000, f"labels/{stem}.avi": 1 << 22}
+        sizes |= {f"labels/{stem}_{number}.npy": 1 for number in range(index % 3)}
+    outcome = run_loop(
+        LIST_IMAGES
+        + textwrap.dedent("""
+        for path in [*random.sample(paths, 100)]:
+            stem = path.replace("images", "labels").removesuffix(".png")
+            read_file(stem + "_mask.npy"), read_file(path), read_file(stem + ".avi")
+        """),
+        sizes,
+    )
+    assert outcome.miss_count <= 15
+    assert outcome.unused_share < 0.1
 
 
 def test_positions_drawn_before_each_read_cause_no_forecast():

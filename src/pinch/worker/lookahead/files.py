@@ -9,7 +9,7 @@ import itertools
 import os
 import re
 from bisect import bisect_left, bisect_right
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from collections.abc import Sequence as ReadOnlyList
 from typing import NamedTuple, Protocol, TypeVar
@@ -28,7 +28,14 @@ from pinch.model.manifest import (
 )
 from pinch.policy.inference.columns import Array
 from pinch.policy.inference.protocol import PATH_ENCODING
-from pinch.policy.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read
+from pinch.policy.inference.source import Extent, Read
+from pinch.worker.lookahead.recent_files import (
+    MODEL_FILE_COUNT,
+    FileReads,
+    RecentFiles,
+    list_ranges,
+    list_step_files,
+)
 from pinch.worker.lookahead.sequences import Sequence
 from pinch.worker.lookahead.spaces import Box, ByteSpace, Space, list_cells
 
@@ -36,8 +43,6 @@ Argument = TypeVar("Argument")
 
 NUMBER = re.compile(r"(\d{1,12})")
 CACHED_PAGE_COUNT = 48
-RECENT_FILE_COUNT = 8
-MAX_RANGE_COUNT = 8
 MAX_SERIES_LENGTH = 4096
 MIN_CORE_LENGTH = 2
 
@@ -93,55 +98,43 @@ class FileFinder:
         return files
 
 
-class ReadParts:
-    """Which parts of its files a loop reads."""
-
-    def __init__(self) -> None:
-        self._files: dict[
-            str, tuple[int, set[int]]
-        ] = {}  # The size of each recent file, and its blocks that were read.
-
-    def add_read(self, read: Read) -> None:
-        blocks = self._files.setdefault(read.path, (read.file_size, set()))[1]
-        if len(blocks) < 1 << 12:
-            blocks.update(
-                range(read.offset // BLOCK_BYTES, (read.offset + read.length - 1) // BLOCK_BYTES + 1)
-            )
-        if len(self._files) > RECENT_FILE_COUNT:
-            del self._files[next(iter(self._files))]
-
-    def list_ranges(self) -> list[tuple[int, int]]:
-        """Return (offset, length) for what most files had read. A negative offset counts from the end."""
-        files = list(self._files.values())
-        if 2 * sum(2 * len(blocks) * BLOCK_BYTES >= size for size, blocks in files) >= len(files):
-            return [(0, WHOLE_FILE)]
-        indexes = sorted(
-            index
-            for index in set().union(*(blocks for _, blocks in files))
-            if 2 * sum(index in blocks for _, blocks in files) > len(files)
-        )
-        runs = [list(run) for _, run in itertools.groupby(enumerate(indexes), lambda item: item[1] - item[0])]
-        ranges = [(run[0][1] * BLOCK_BYTES, len(run) * BLOCK_BYTES) for run in runs[:MAX_RANGE_COUNT]]
-        has_footer = 2 * sum((size - 1) // BLOCK_BYTES in blocks for size, blocks in files) > len(files)
-        return ranges + [(-BLOCK_BYTES, BLOCK_BYTES)] * has_footer
-
-
 class FileSpace(Space):
     def __init__(
-        self, key: tuple[object, ...], sizes: tuple[int, ...], get_finder: Callable[[], FileFinder]
+        self,
+        key: tuple[object, ...],
+        sizes: tuple[int, ...],
+        get_finder: Callable[[], FileFinder],
+        recent_files: RecentFiles,
     ) -> None:
         super().__init__(key, key, sizes)
         self.get_finder = get_finder
-        self.parts = ReadParts()
+        self.model_files: deque[FileReads] = deque(maxlen=MODEL_FILE_COUNT)  # The last that it has located.
+        self._recent_files = recent_files
 
     def map_boxes(self, boxes: list[Box]) -> Iterator[list[Extent]]:
-        groups, ranges = [list_cells(box) for box in boxes], self.parts.list_ranges()
-        files = iter(self.find_files(list(itertools.chain.from_iterable(groups))))
-        for cells in groups:
+        groups = [list_cells(box) for box in boxes]
+        cells = list(itertools.chain.from_iterable(groups))
+        found = zip(cells, self.find_files(cells), strict=True)
+        paths = {cell: (file.path.decode(PATH_ENCODING), file) for cell, file in found if file}
+        model_ranges, companions = list_ranges(self.model_files), self._recent_files.list_companions()
+        steps = [
+            dict(
+                itertools.chain.from_iterable(
+                    list_step_files(paths[cell][0], model_ranges, companions)
+                    for cell in group
+                    if cell in paths
+                )
+            )
+            for group in groups
+        ]
+        files: dict[str, File | None] = dict(paths.values())
+        other_paths = [path for step in steps for path in step if path not in files]
+        files.update(zip(other_paths, self.get_finder().find_files(other_paths), strict=True))
+        for step in steps:
             yield [
-                (file.path.decode(PATH_ENCODING), max(offset + file.entry.size * (offset < 0), 0), length)
-                for file in itertools.islice(files, len(cells))
-                if file is not None and not file.is_directory
+                (path, max(offset + file.entry.size * (offset < 0), 0), length)
+                for path, ranges in step.items()
+                if (file := files[path]) and not file.is_directory
                 for offset, length in ranges
             ]
 
@@ -152,8 +145,8 @@ class FileSpace(Space):
 class RankSpace(FileSpace):
     """The files of one depth and suffix, by their ordinals, which follow the order of sorted listings."""
 
-    def __init__(self, read: Read, get_finder: Callable[[], FileFinder]) -> None:
-        super().__init__(get_family(read.path), (MAX_ITEM_COUNT,), get_finder)
+    def __init__(self, read: Read, get_finder: Callable[[], FileFinder], recent_files: RecentFiles) -> None:
+        super().__init__(get_family(read.path), (MAX_ITEM_COUNT,), get_finder, recent_files)
 
     def find_files(self, cells: list[tuple[int, ...]]) -> list[File | None]:
         files = self.get_finder().get_files([cell[0] for cell in cells])
@@ -166,9 +159,11 @@ class RankSpace(FileSpace):
 class NumberSpace(FileSpace):
     """The files whose paths differ only in numbers, with one axis for each number."""
 
-    def __init__(self, read: Read, get_finder: Callable[[], FileFinder]) -> None:
+    def __init__(self, read: Read, get_finder: Callable[[], FileFinder], recent_files: RecentFiles) -> None:
         self._parts = NUMBER.split(read.path)
-        super().__init__(tuple(self._parts[::2]), (10**12,) * (len(self._parts) // 2), get_finder)
+        super().__init__(
+            tuple(self._parts[::2]), (10**12,) * (len(self._parts) // 2), get_finder, recent_files
+        )
         self._widths = [len(digits) for digits in self._parts[1::2]]
 
     def locate_path(self, parts: list[str]) -> Box:

@@ -20,6 +20,7 @@ from pinch.worker.lookahead.files import (
     SeriesSpace,
     get_family,
 )
+from pinch.worker.lookahead.recent_files import RecentFiles
 from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, JoinedSpace, Space, get_volume
 from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Visit
 
@@ -59,6 +60,7 @@ class Locator:
         self._get_family = functools.lru_cache(MAX_SPACE_COUNT)(lambda key: Family())
         self._get_array_kind = functools.lru_cache(MAX_KIND_COUNT)(lambda key: ArrayKind())
         self._spaces: OrderedDict[Hashable, Space] = OrderedDict()
+        self._recent_files = RecentFiles()
         self._read_numbers = itertools.count()
         self._last_paths: dict[int, str] = {}  # By stream.
 
@@ -124,8 +126,9 @@ class Locator:
             yield kind.joined, other
 
     def _locate_file(self, read: Read) -> Iterator[tuple[Space, Box]]:
-        ranks = self._get_space(get_family(read.path), RankSpace, read, self._get_finder)
-        ranks.parts.add_read(read)
+        ranks = self._get_space(get_family(read.path), RankSpace, read, self._get_finder, self._recent_files)
+        if (file := self._recent_files.add_read(read)) not in ranks.model_files:
+            ranks.model_files.append(file)
         if self._last_paths.get(read.stream) == read.path:
             return
         if len(self._last_paths) > MAX_SPACE_COUNT**2:
@@ -133,8 +136,10 @@ class Locator:
         self._last_paths[read.stream] = read.path
         yield ranks, ((read.ordinal, read.ordinal + 1),)
         if len(parts := NUMBER.split(read.path)) > 1:
-            numbers = self._get_space(tuple(parts[::2]), NumberSpace, read, self._get_finder)
-            numbers.parts = ranks.parts
+            numbers = self._get_space(
+                tuple(parts[::2]), NumberSpace, read, self._get_finder, self._recent_files
+            )
+            numbers.model_files = ranks.model_files
             yield numbers, numbers.locate_path(parts)
 
     def _locate_in_series(self, read: Read, number: int) -> Iterator[tuple[Space, Visit]]:
