@@ -198,6 +198,8 @@ class Cursor:
             self._read_more_values(span.stop + horizon)
             self._predict_bounds()
         start = span.start if self._is_outdated else max(self._forecast_indexes.stop, span.start)
+        if self._is_outdated and self.last_step.is_missed and self.pairs[-1][0] == start - 1:
+            start -= 1  # Its reader is waiting for the first part of the step, and needs the rest next.
         stop = min(span.stop + horizon, self._indexes.stop)
         if start >= stop or start > span.stop + horizon // 2 or not self.is_useful:
             return None
@@ -316,9 +318,8 @@ class Cursor:
                 self._values[:, : len(self._indexes)],
                 self._bounds[..., : len(self._indexes)],
             )
-        ranks = [
-            rank for rank in np.flatnonzero(is_valid).tolist() if indexes[rank] not in self._read_indexes
-        ]
+        read_indexes = self._read_indexes - {self.pairs[-1][0]} if self.is_ordered else self._read_indexes
+        ranks = [rank for rank in np.flatnonzero(is_valid).tolist() if indexes[rank] not in read_indexes]
         volume = 1 if space.is_bytes else get_volume(self.last_step.box)
         count = min(len(ranks), MAX_FORECAST_EXTENTS // (volume * len(offsets)) + 1)
         boxes = [
