@@ -83,7 +83,7 @@ def list_blocks(path, offset, length, size):
     }
 
 
-def run_loop(source, file_sizes=None):
+def run_loop(source, file_sizes=None, locate_reads=lambda reads: []):
     """A read misses unless each of its blocks has been read before, or is in a current forecast."""
     sizes = {"signal.bin": 1 << 30, "volume.h5": 1 << 32} | (file_sizes or {})
     pages = Pages(sizes)
@@ -113,7 +113,9 @@ def run_loop(source, file_sizes=None):
                 finder.find_files([path])[0].ordinal,
             )
             lookahead.add_reads(
-                [read], [(read, (GRID, [tuple(cell)]))] if cell else [], SEARCH_SECONDS_PER_MISS
+                [read],
+                [(read, (GRID, [tuple(cell)]))] if cell else locate_reads([read]),
+                SEARCH_SECONDS_PER_MISS,
             )
             for _ in range(MAX_SLICE_COUNT):
                 lookahead.advance_search()

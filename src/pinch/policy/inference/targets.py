@@ -35,6 +35,7 @@ class GridTarget:
     map_cells: Callable[[list[Cell]], Iterator[list[Extent]]]  # One list for each cell. It may stop early.
     rates: tuple[float, ...] = ()
     is_packed: bool = True  # A file holds several chunks, so the agent cannot tell their coordinates.
+    names: tuple[str, ...] = ()  # Of the cells, if they are the members of a group.
 
     @property
     def grid_shape(self) -> tuple[int, ...]:

@@ -9,7 +9,7 @@ import numpy as np
 
 from pinch.policy.inference.columns import Array, get_distinct, get_quantile
 from pinch.worker.lookahead.cursor import MAX_HORIZON, MIN_HORIZON, Column, Cursor
-from pinch.worker.lookahead.files import NamedFiles, RankSpace, find_name_rule, list_cores
+from pinch.worker.lookahead.files import NamedPositions, find_name_rule, list_cores
 from pinch.worker.lookahead.mapping import AxisMap
 from pinch.worker.lookahead.matching import MAX_SEED_COUNT, Pairs, Pattern, extend_match, get_starts
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Sequence
@@ -114,7 +114,6 @@ def match_names(batch: Batch, history: StepHistory, steps: list[Step]) -> Iterat
     Threads overtake each other, and a loop may read an earlier name again, so the order need not be exact.
     """
     space = history.space
-    assert isinstance(space, RankSpace)
     first_steps: dict[str, Step] = {}
     for step in steps:
         first_steps.setdefault(step.path, step)
@@ -137,8 +136,8 @@ def match_names(batch: Batch, history: StepHistory, steps: list[Step]) -> Iterat
                 continue
             balance = (span.stop in read_indexes) - (span.start - 1 in read_indexes)
             direction = -1 if (balance or -indexes[-1]) > 0 else 1
-            read_ordinals = NamedFiles(rule, space.get_finder()).read_ordinals
-            column = Column(batch.get_sequence(anchor, direction < 0), AxisMap(space, 0), read_ordinals)
+            read_positions = NamedPositions(rule, space).read_positions
+            column = Column(batch.get_sequence(anchor, direction < 0), AxisMap(space, 0), read_positions)
             pairs = [(direction * index, step) for index, step in zip(indexes, steps, strict=True)]
             bits = NAME_COUNT * NAME_BITS - math.log2(len(span) / NAME_COUNT)
             yield Candidate(bits, column, pairs, NAME_BITS)

@@ -145,6 +145,8 @@ class FileSpace(Space):
 class RankSpace(FileSpace):
     """The files of one depth and suffix, by their ordinals, which follow the order of sorted listings."""
 
+    has_names = True
+
     def __init__(self, read: Read, get_finder: Callable[[], FileFinder], recent_files: RecentFiles) -> None:
         super().__init__(get_family(read.path), (MAX_ITEM_COUNT,), get_finder, recent_files)
 
@@ -154,6 +156,9 @@ class RankSpace(FileSpace):
             file if file and get_family(file.path.decode(PATH_ENCODING)) == self.key else None
             for file in files
         ]
+
+    def find_positions(self, names: list[str]) -> list[float]:
+        return [file.ordinal if file else np.nan for file in self.get_finder().find_files(names)]
 
 
 class NumberSpace(FileSpace):
@@ -290,12 +295,12 @@ def find_name_rule(texts: list[str], paths: list[str], core: str) -> NameRule | 
     return rule if list(map(rule.create_path, texts)) == paths else None
 
 
-class NamedFiles(NamedTuple):
-    """A sequence of names, as the ordinals of their files."""
+class NamedPositions(NamedTuple):
+    """A sequence of names, as positions in a space."""
 
     rule: NameRule
-    finder: FileFinder
+    space: Space
 
-    def read_ordinals(self, sequence: Sequence, indexes: range) -> Array:
-        files = self.finder.find_files([self.rule.create_path(text) for text in sequence.read_texts(indexes)])
-        return np.array([file.ordinal if file else np.nan for file in files], np.float64)
+    def read_positions(self, sequence: Sequence, indexes: range) -> Array:
+        names = [self.rule.create_path(text) for text in sequence.read_texts(indexes)]
+        return np.array(self.space.find_positions(names), np.float64)

@@ -10,7 +10,7 @@ from typing import TypeVar
 
 from pinch.policy.inference.protocol import HDF5_SUFFIXES
 from pinch.policy.inference.source import Read
-from pinch.policy.inference.targets import MIN_TARGET_BYTES, ContiguousArray, GridTarget, Location
+from pinch.policy.inference.targets import MIN_TARGET_BYTES, ContiguousArray, GridTarget, Location, Target
 from pinch.worker.lookahead.files import (
     NUMBER,
     FileFinder,
@@ -78,10 +78,13 @@ class Locator:
                 known = ContiguousArray(read.path, "", 0, (read.file_size,), 0).locate(
                     read.offset, read.length
                 )
-            for path, space, box in self._locate_in_arrays(known):
-                yield space, (visit := self._create_visit(read, number, box))
+            for target, space, box in self._locate_in_arrays(known):
+                visit = self._create_visit(read, number, box)
+                if isinstance(target, GridTarget) and target.names:
+                    visit = visit._replace(path=target.names[box[0][0]])
+                yield space, visit
                 if 4 * get_volume(box) <= math.prod(space.sizes):
-                    yield from self._locate_in_joined_space(space, visit._replace(path=path))
+                    yield from self._locate_in_joined_space(space, visit._replace(path=target.path))
             if all(target.path == read.path for target, _ in known):  # It is no chunk of a Zarr array.
                 yield from (
                     (space, self._create_visit(read, number, box)) for space, box in self._locate_file(read)
@@ -100,16 +103,16 @@ class Locator:
             self._spaces.popitem(last=False)
         return space  # type: ignore[return-value]  # A key always has one type of space.
 
-    def _locate_in_arrays(self, locations: list[Location]) -> Iterator[tuple[str, Space, Box]]:
+    def _locate_in_arrays(self, locations: list[Location]) -> Iterator[tuple[Target, Space, Box]]:
         for target, position in locations:
             key = target.path, target.name
             if isinstance(position, tuple):
-                yield target.path, self._get_space(key, ByteSpace, target), (position,)
+                yield target, self._get_space(key, ByteSpace, target), (position,)
             else:
                 assert isinstance(target, GridTarget)
                 space = self._get_space(key, CellSpace, target)
                 for cell in position:
-                    yield target.path, space, tuple((index, index + 1) for index in cell)
+                    yield target, space, tuple((index, index + 1) for index in cell)
 
     def _locate_in_joined_space(self, member: Space, visit: Visit) -> Iterator[tuple[Space, Visit]]:
         """The positions of a loop over (file, position) records have the same map in every file."""

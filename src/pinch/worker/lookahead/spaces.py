@@ -20,6 +20,7 @@ class Space:
     is_bytes = False
     tolerance = 1  # How far rounding may move the start of a read.
     miss_cost = 8  # The width of a margin that costs as much as a miss.
+    has_names = False  # The `path` of a step is the name of its position.
     merges_threads = False  # A library may read the parts of one step from several threads.
 
     def __init__(self, key: Hashable, kind: Hashable, sizes: tuple[int, ...]) -> None:
@@ -33,6 +34,10 @@ class Space:
 
     def map_boxes(self, boxes: list[Box]) -> Iterator[list[Extent]]:
         """Yield the extents of each box. It may stop early, to bound the time that it waits for metadata."""
+        raise NotImplementedError
+
+    def find_positions(self, names: list[str]) -> list[float]:
+        """In a space that `has_names`, return the position of each name, or NaN if it has none."""
         raise NotImplementedError
 
 
@@ -58,7 +63,12 @@ class CellSpace(Space):
     def __init__(self, target: GridTarget) -> None:
         super().__init__((target.path, target.name), (target.name, target.chunk_shape), target.grid_shape)
         self.merges_threads = not target.name  # Zarr, as opposed to a dataset of an HDF5 file.
+        self.has_names = bool(target.names)
         self._target = target
+        self._positions = {name: position for position, name in enumerate(target.names)}
+
+    def find_positions(self, names: list[str]) -> list[float]:
+        return [self._positions.get(name, math.nan) for name in names]
 
     def list_scales(self, axis: int) -> list[float]:
         return [rate / self._target.chunk_shape[axis] for rate in (1, *self._target.rates)]

@@ -14,7 +14,6 @@ from pinch.worker.lookahead.candidates import (
     match_pattern,
 )
 from pinch.worker.lookahead.cursor import Cursor
-from pinch.worker.lookahead.files import RankSpace
 from pinch.worker.lookahead.matching import Pattern, create_patterns
 from pinch.worker.lookahead.refinement import add_siblings
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
@@ -48,7 +47,7 @@ class Track:
 
     @property
     def needs_names(self) -> bool:
-        return isinstance(self.history.space, RankSpace) and self.history.step_count >= NAME_COUNT
+        return self.history.space.has_names and self.history.step_count >= NAME_COUNT
 
     def add_visit(self, visit: Visit) -> None:
         step = self.history.add_visit(visit)
@@ -76,7 +75,7 @@ class Track:
         space = self.history.space
         if self.miss is None:
             return
-        if batch.texts and isinstance(space, RankSpace):
+        if batch.texts and space.has_names:
             for steps in self._list_orders():
                 yield from match_names(batch, self.history, steps)
         if len(batch.values):

@@ -1,10 +1,9 @@
 """HDF5 files, parsed by h5py from the blocks that the analysis has read."""
 
 import contextlib
-import io
 import math
-import os
 from array import array
+from collections import deque
 from collections.abc import Iterator
 from typing import Any
 
@@ -13,7 +12,9 @@ import numpy as np
 
 from pinch.policy.inference.columns import Array, Column, is_index_shape, split_columns
 from pinch.policy.inference.formats.base import Decoder
-from pinch.policy.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read, Source, UnreadableError
+from pinch.policy.inference.formats.hdf5_file import PARSE_ERRORS, SourceFile
+from pinch.policy.inference.formats.hdf5_members import MAX_MEMBER_COUNT, MIN_MEMBER_COUNT, Link, MemberTable
+from pinch.policy.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read, Source
 from pinch.policy.inference.targets import (
     COLUMNS_SUFFIX,
     MIN_TARGET_BYTES,
@@ -36,54 +37,10 @@ MAX_METADATA_READ_BYTES = 8 << 10
 MAX_METADATA_READ_COUNT = 24
 INDEX_NODE_BYTES = 4096
 METADATA_CACHE_BYTES = 128 << 10
-CHUNK_TREE_SIGNATURE = b"TREE\1"
-TREE_HEADER_BYTES = 24
-MAX_CHILD_COUNT = 64
 GROUP_TREE_SIGNATURE = b"TREE\0"
 GROUP_NODE_BYTES = 544
 GROUP_ENTRY_BYTES = 16
 MIN_GROUP_CHILD_COUNT = 4
-# h5py reports a failed read or a malformed structure as any of these.
-PARSE_ERRORS = (OSError, KeyError, RuntimeError, ValueError, TypeError)
-
-
-class SourceFile(io.RawIOBase):
-    """While `is_restricted`, a read fails unless the analysis has read its first block."""
-
-    def __init__(self, source: Source, path: str, size: int) -> None:
-        self.read_blocks: dict[int, None] = {}
-        self.is_restricted = False
-        self.tree_rank = 0  # The rank of the dataset whose chunk B-tree is being walked.
-        self.last_offset = 0
-        self._source = source
-        self._path = path
-        self._size = size
-        self._position = 0
-        self._nodes: dict[Extent, bytes] = {}  # The unread children of the last inner node.
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        self._position = offset + (0, self._position, self._size)[whence]
-        return self._position
-
-    def readinto(self, buffer: Any) -> int:
-        if self.is_restricted and self._position // BLOCK_BYTES not in self.read_blocks:
-            raise UnreadableError(f"the analysis has not read offset {self._position} of {self._path}")
-        data = self._nodes.pop((self._path, self._position, len(buffer)), None)
-        data = data or self._source.read(self._path, self._position, len(buffer))
-        if self.tree_rank and data.startswith(CHUNK_TREE_SIGNATURE) and data[5]:
-            # The library would read the children of an inner node with one round trip each.
-            children = self.get_children(data, 8 * (self.tree_rank + 3))
-            self._nodes = dict(zip(children, self._source.read_many(children), strict=True))
-        memoryview(buffer).cast("B")[: len(data)] = data
-        self.last_offset = self._position
-        self._position += len(data)
-        return len(data)
-
-    def get_children(self, node: bytes, entry_bytes: int) -> list[Extent]:
-        ends = range(TREE_HEADER_BYTES + entry_bytes, len(node) + 1, entry_bytes)
-        child_count = min(int.from_bytes(node[6:8], "little"), MAX_CHILD_COUNT)
-        addresses = [int.from_bytes(node[end - 8 : end], "little") for end in ends[:child_count]]
-        return [(self._path, address, len(node)) for address in addresses if address < self._size]
 
 
 class ChunkTable:
@@ -173,8 +130,16 @@ class Hdf5Decoder(Decoder):
         self._contiguous: dict[str, ContiguousArray] = {}
         self._chunked_sizes: dict[str, int] = {}  # Datasets whose chunk table is not loaded.
         self._tables: dict[str, ChunkTable] = {}
+        self._member_tables: dict[str, MemberTable] = {}  # By the group's name.
+        self._link_count = 0
+        self._recent_offsets: deque[int] = deque(maxlen=MAX_OBJECT_COUNT)
+        self._unscanned_members: dict[int, str] = {}  # By the address of the header.
 
     def note_read(self, read: Read) -> None:
+        self._recent_offsets.append(read.offset)
+        if self._object_count < MAX_OBJECT_COUNT and (name := self._unscanned_members.pop(read.offset, None)):
+            self._pending_names.append(name)
+            self._object_count, self._is_scanned = self._object_count + 1, False
         blocks = self._raw.read_blocks
         for block in range(read.offset // BLOCK_BYTES, (read.offset + read.length - 1) // BLOCK_BYTES + 1):
             self._is_scanned &= block in blocks or read.length > MAX_METADATA_READ_BYTES
@@ -189,6 +154,8 @@ class Hdf5Decoder(Decoder):
 
     def locate(self, read: Read) -> list[Location]:
         if locations := self._find_locations(read):
+            return locations
+        if locations := list(filter(None, (table.locate(read) for table in self._member_tables.values()))):
             return locations
         self._scan_objects()
         self._unexplained_count += read.is_predicted is not None
@@ -260,17 +227,25 @@ class Hdf5Decoder(Decoder):
         self._raw.is_restricted = False
 
     def _list_group(self, name: str, group: Any) -> list[str]:
-        children: list[str] = []
+        """Return the members to scan. Those of a large group are scanned once the analysis opens them."""
+        links: list[Link] = []
 
-        def add_child(child: bytes, link: Any) -> bool | None:
+        def add_link(child: bytes, link: Any) -> bool | None:
             if link.type == h5py.h5l.TYPE_HARD:
-                children.append(f"{name.rstrip('/')}/{child.decode()}")
-            return True if self._object_count + len(children) >= MAX_OBJECT_COUNT else None
+                links.append(Link(child.decode(), link.u, self._raw.last_offset))
+            return self._link_count + len(links) >= MAX_MEMBER_COUNT or None
 
         if self._object_count < MAX_OBJECT_COUNT:
-            group.id.links.iterate(add_child, info=True)
+            group.id.links.iterate(add_link, info=True)
+        self._link_count += len(links)
+        children = {link.address: f"{name.rstrip('/')}/{link.name}" for link in links}
+        if len(links) >= MIN_MEMBER_COUNT:
+            self._member_tables[name] = MemberTable(self._source, self._raw, self.path, group, links)
+            opened = children.keys() & set(self._recent_offsets)
+            self._unscanned_members |= children
+            children = {address: self._unscanned_members.pop(address) for address in opened}
         self._object_count += len(children)
-        return children
+        return list(children.values())
 
     def _add_dataset(self, name: str, dataset: Any) -> None:
         shape = dataset.shape

@@ -1,0 +1,58 @@
+"""The file object through which h5py reads a file of the version."""
+
+import io
+import os
+from collections import deque
+from typing import Any
+
+from pinch.policy.inference.source import BLOCK_BYTES, Extent, Source, UnreadableError
+
+CHUNK_TREE_SIGNATURE = b"TREE\1"
+TREE_HEADER_BYTES = 24
+MAX_CHILD_COUNT = 64
+RECENT_EXTENT_COUNT = 32
+# h5py reports a failed read or a malformed structure as any of these.
+PARSE_ERRORS = (OSError, KeyError, RuntimeError, ValueError, TypeError)
+
+
+class SourceFile(io.RawIOBase):
+    """While `is_restricted`, a read fails unless the analysis has read its first block."""
+
+    def __init__(self, source: Source, path: str, size: int) -> None:
+        self.read_blocks: dict[int, None] = {}
+        self.is_restricted = False
+        self.tree_rank = 0  # The rank of the dataset whose chunk B-tree is being walked.
+        self.recent_extents: deque[Extent] = deque(maxlen=RECENT_EXTENT_COUNT)
+        self._source = source
+        self._path = path
+        self._size = size
+        self._position = 0
+        self._nodes: dict[Extent, bytes] = {}  # The unread children of the last inner node.
+
+    @property
+    def last_offset(self) -> int:
+        return self.recent_extents[-1][1] if self.recent_extents else 0
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._position = offset + (0, self._position, self._size)[whence]
+        return self._position
+
+    def readinto(self, buffer: Any) -> int:
+        if self.is_restricted and self._position // BLOCK_BYTES not in self.read_blocks:
+            raise UnreadableError(f"the analysis has not read offset {self._position} of {self._path}")
+        data = self._nodes.pop((self._path, self._position, len(buffer)), None)
+        data = data or self._source.read(self._path, self._position, len(buffer))
+        if self.tree_rank and data.startswith(CHUNK_TREE_SIGNATURE) and data[5]:
+            # The library would read the children of an inner node with one round trip each.
+            children = self.get_children(data, 8 * (self.tree_rank + 3))
+            self._nodes = dict(zip(children, self._source.read_many(children), strict=True))
+        memoryview(buffer).cast("B")[: len(data)] = data
+        self.recent_extents.append((self._path, self._position, len(data)))
+        self._position += len(data)
+        return len(data)
+
+    def get_children(self, node: bytes, entry_bytes: int) -> list[Extent]:
+        ends = range(TREE_HEADER_BYTES + entry_bytes, len(node) + 1, entry_bytes)
+        child_count = min(int.from_bytes(node[6:8], "little"), MAX_CHILD_COUNT)
+        addresses = [int.from_bytes(node[end - 8 : end], "little") for end in ends[:child_count]]
+        return [(self._path, address, len(node)) for address in addresses if address < self._size]
