@@ -15,6 +15,7 @@ from pinch.worker.lookahead.containers import iterate_containers
 from pinch.worker.lookahead.files import find_name_rule, list_cores
 from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
 from pinch.worker.lookahead.objects import iterate_fields, load_texts
+from pinch.worker.lookahead.search import Search
 from pinch.worker.lookahead.steps import find_period
 from tests.support.lookahead import run_loop
 
@@ -273,6 +274,19 @@ def test_files_that_are_read_beside_each_listed_one_are_forecast():
 def test_positions_drawn_before_each_read_cause_no_forecast():
     outcome = run_loop("for _ in range(40): read(770 * random.randrange(1_000_000))")
     assert outcome == (40, 40, 0)
+
+
+def test_failed_search_is_repeated_only_after_many_more_steps(monkeypatch):
+    passes = []
+
+    def record_pass(search, memories):
+        passes.append(memories)
+        return iter(())
+
+    monkeypatch.setattr(Search, "search_likely_sequences", record_pass)
+    monkeypatch.setattr(Search, "search_other_sequences", record_pass)
+    run_loop("for _ in range(300): read(770 * random.randrange(1_000_000))")
+    assert 4 <= len(passes) <= 10
 
 
 @settings(max_examples=8, derandomize=True, deadline=None)

@@ -28,6 +28,7 @@ from pinch.worker.lookahead.refinement import (
     needs_table,
 )
 from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
+from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
 from pinch.worker.lookahead.sequences import Batch, Sequence
 from pinch.worker.lookahead.spaces import Space
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, StepHistory, Visit
@@ -35,13 +36,8 @@ from pinch.worker.lookahead.tracks import Track
 
 MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
-# A miss earns as much search time as it has cost. That share halves after FAILURE_SECONDS without a result.
-MAX_CREDIT_SECONDS = 0.6
-FAILURE_SECONDS = 1.5
 MAX_FILE_TABLE_LENGTH = 1 << 18
 MIN_CONFIRMED_COUNT = 8
-
-CreatePass = Callable[[list[ProcessMemory]], Pass]
 
 
 class SpaceTracks:
@@ -101,16 +97,15 @@ class Lookahead:
         self._changed_tracks: dict[Track, None] = {}  # Their cursors may have a forecast.
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
-        self._passes: dict[CreatePass, Pass] = {}
-        self._pass_seconds: dict[CreatePass, float] = {}
+        self._passes: dict[PassKind, Pass] = {}  # Those that are running.
+        self._pass_seconds: dict[PassKind, float] = {PassKind.LIKELY: 0}
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
-        self._credit_seconds = 0.0
-        self._failed_seconds = 0.0
+        self._budget = SearchBudget()
 
     @property
     def has_work(self) -> bool:
-        can_search = self._credit_seconds > 0 and (self._refinement or self._list_searched_tracks())
-        return bool(self._changed_tracks or can_search)
+        can_search = self._refinement or (self._list_pass_kinds() and self._list_searched_tracks())
+        return bool(self._changed_tracks or (self._budget.has_credit and can_search))
 
     def is_following(self, target: Target) -> bool:
         space = self._spaces.get((target.path, target.name))
@@ -128,49 +123,32 @@ class Lookahead:
         get_cached_page.cache_clear()
         for space, visit in self._locator.locate_reads(reads, locations):
             space_tracks = self._get_space_tracks(space)
+            old_misses = [track.miss for track in space_tracks.tracks.values()]
             with self._guard_space(space):
                 space_tracks.add_visit(visit)
             for track in space_tracks.tracks.values():
                 if track.cursors:
                     self._changed_tracks[track] = None
-                if visit.is_missed and track.needs_cursor:
+                if track.needs_cursor and track.miss not in old_misses:
                     self._missed_tracks.pop(track, None)
                     self._missed_tracks[track] = self._unchecked_tracks[track] = None
         self._settle_misses()
-        share = 1 / (1 + (self._failed_seconds / FAILURE_SECONDS) ** 4)
-        earned_seconds = share * miss_seconds * sum(read.is_missed for read in reads)
-        self._credit_seconds = min(self._credit_seconds + earned_seconds, MAX_CREDIT_SECONDS)
+        has_new_step = any(track.needs_cursor for track in self._unchecked_tracks)
+        self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
 
     def advance_search(self) -> None:
         """Look for new misses where sequences are known to be, and then search for one slice of time."""
         start_time = time.thread_time()
-        tracks = self._list_searched_tracks()
-        if new_kinds := {track.history.space.kind for track in tracks}.difference(self._searched_kinds):
-            self._searched_kinds.extend(new_kinds)
-            self._credit_seconds = MAX_CREDIT_SECONDS
-            self._failed_seconds /= 2
-            if len(self._pass_seconds) > 1:
-                self._passes.clear()
-        for track in tracks:
-            if (
-                track in self._unchecked_tracks
-                and track.needs_cursor
-                and self._credit_seconds > -MAX_CREDIT_SECONDS
-            ):
-                with contextlib.suppress(*self.ignored_errors):
-                    memories = self._list_memories(track) if track.previous else []
-                    recent = self._search.iterate_recent_batches(memories) if memories else ()
-                    self._match_batches([track], itertools.chain(recent, self._search.retained_batches))
-        self._unchecked_tracks.clear()
         with contextlib.suppress(*self.ignored_errors):
-            if self._credit_seconds > 0 and self._refinement:
+            self._check_misses()
+        with contextlib.suppress(*self.ignored_errors):
+            if self._budget.has_credit and self._refinement:
                 deadline = time.thread_time() + SLICE_SECONDS
                 if not any(time.thread_time() > deadline for _ in self._refinement):
                     self._refinement = None
-            elif self._credit_seconds > 0 and (tracks := self._list_searched_tracks()):
-                self._run_slice(tracks)
-        self._credit_seconds -= time.thread_time() - start_time
-        self._failed_seconds += time.thread_time() - start_time
+            elif self._budget.has_credit and self._list_pass_kinds():
+                self._run_slice()
+        self._budget.charge_time(time.thread_time() - start_time)
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
         changed_tracks, self._changed_tracks = self._changed_tracks, {}
@@ -228,27 +206,55 @@ class Lookahead:
     def _needs_names(self) -> bool:
         return any(track.needs_names for track in self._missed_tracks)
 
-    def _run_slice(self, tracks: list[Track]) -> None:
+    def _check_misses(self) -> None:
+        tracks = [track for track in self._unchecked_tracks if track.needs_cursor]
+        self._unchecked_tracks.clear()
+        unsearched = (track for track in tracks if track.history.space.kind not in self._searched_kinds)
+        if new_kinds := {track.history.space.kind for track in unsearched if track.can_search}:
+            self._searched_kinds.extend(new_kinds)
+            self._budget.add_new_kind()
+            if len(self._pass_seconds) > 1:
+                self._clear_passes()
+        if not (tracks and self._budget.start_check()):
+            return
+        groups: dict[int, list[Track]] = {}  # By the process that has missed.
+        for track in self._list_searched_tracks():
+            if track.miss and track in tracks:
+                groups.setdefault(track.miss.pid, []).append(track)
+        for pid, group in groups.items():
+            memories = self._processes.list_memories(pid) if any(track.previous for track in group) else []
+            recent = self._search.iterate_recent_batches(memories) if memories else ()
+            self._match_batches(group, itertools.chain(recent, self._search.retained_batches))
+
+    def _clear_passes(self) -> None:
+        self._passes.clear()
+        self._pass_seconds = {PassKind.LIKELY: 0}
+
+    def _list_pass_kinds(self) -> list[PassKind]:
+        return [kind for kind in self._pass_seconds if kind in self._passes or self._budget.is_pass_due(kind)]
+
+    def _run_slice(self) -> None:
         """After the first pass over the likely sequences, further ones share the time with the other pass."""
-        likely, other = self._search.search_likely_sequences, self._search.search_other_sequences
-        if not self._passes:
-            self._pass_seconds = {likely: 0}
-        create_pass = min(self._pass_seconds, key=self._pass_seconds.__getitem__)
-        if create_pass not in self._passes:
-            self._passes[create_pass] = create_pass(self._list_memories(tracks[0]))
+        if not (tracks := self._list_searched_tracks()):
+            return
+        kind = min(self._list_pass_kinds(), key=self._pass_seconds.__getitem__)
+        if kind not in self._passes:
+            self._budget.start_pass(kind)
+            search = self._search
+            create_pass = (
+                search.search_other_sequences if kind is PassKind.OTHER else search.search_likely_sequences
+            )
+            self._passes[kind] = create_pass(self._list_memories(tracks[0]))
         start_time = time.thread_time()
-        for batch in self._passes[create_pass]:
-            if (
-                batch and self._match_batches(tracks, [batch])
-            ) or time.thread_time() - start_time > SLICE_SECONDS:
+        for batch in self._passes[kind]:
+            if batch and self._match_batches(tracks, [batch]):
+                return
+            if time.thread_time() - start_time > SLICE_SECONDS:
                 break
         else:
-            memories = self._list_memories(tracks[0])
-            self._passes[create_pass] = create_pass(memories)
-            self._pass_seconds.setdefault(other, self._pass_seconds[likely])
-            if not memories:
-                self._credit_seconds = 0
-        self._pass_seconds[create_pass] += time.thread_time() - start_time
+            del self._passes[kind]
+            self._pass_seconds.setdefault(PassKind.OTHER, self._pass_seconds[PassKind.LIKELY])
+        self._pass_seconds[kind] += time.thread_time() - start_time
 
     def _match_batches(self, tracks: list[Track], batches: Iterable[Batch]) -> bool:
         """Start a cursor on the best candidate. Return whether it is useful."""
@@ -268,9 +274,10 @@ class Lookahead:
                 self._search.add_result(candidate.column.sequence)
                 self._settle_misses()
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
-                if candidate.is_restart or len(candidate.pairs) > 1:
-                    self._passes.clear()
-                    self._credit_seconds, self._failed_seconds = MAX_CREDIT_SECONDS, 0
+                is_conclusive = candidate.is_restart or len(candidate.pairs) > 1
+                self._budget.add_result(is_conclusive)
+                if is_conclusive:
+                    self._clear_passes()
                 return True
         return False
 

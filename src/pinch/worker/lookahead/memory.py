@@ -76,6 +76,9 @@ class ProcessMemory:
     def read_bytes(self, address: int, length: int) -> Array:
         start = address - address % PAGE_BYTES
         page_count = -(-(address + length - start) // PAGE_BYTES)
+        if page_count <= 2 and MIN_ADDRESS <= address < MAX_ADDRESS:  # Small arrays share their pages.
+            pages = [get_cached_page(self, start // PAGE_BYTES + index) for index in range(page_count)]
+            return np.frombuffer(b"".join(pages), np.uint8, length, address - start)
         content = np.zeros(page_count * PAGE_BYTES, np.uint8)
         if MIN_ADDRESS <= address < MAX_ADDRESS:
             for first, stop in find_runs(self.get_residency(start, page_count)).tolist():

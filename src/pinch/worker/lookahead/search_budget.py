@@ -1,0 +1,71 @@
+"""When a search may run. Misses pay for its CPU time, and only new steps justify repeating it."""
+
+from enum import Enum, auto
+
+# A miss earns as much search time as it has cost. That share halves after FAILURE_SECONDS without a result.
+MAX_CREDIT_SECONDS = 0.6
+FAILURE_SECONDS = 1.5
+MAX_PASS_INTERVAL = 256  # In missed steps.
+OTHER_PASS_MULTIPLE = 4  # The other pass costs more, and finds less.
+FIRST_OTHER_PASS_COUNT = 8
+EAGER_CHECK_COUNT = 8
+
+
+class PassKind(Enum):
+    LIKELY = auto()
+    OTHER = auto()
+
+
+class SearchBudget:
+    def __init__(self) -> None:
+        self._credit_seconds = self._failed_seconds = 0.0
+        self._miss_count = 0  # Missed steps without a cursor, since the last reset.
+        self._next_pass_counts: dict[PassKind, int] = {}
+        self._check_count = self._skipped_check_count = 0
+        self._reset_passes()
+
+    @property
+    def has_credit(self) -> bool:
+        return self._credit_seconds > 0
+
+    def add_misses(self, seconds: float, has_new_step: bool) -> None:
+        share = 1 / (1 + (self._failed_seconds / FAILURE_SECONDS) ** 4)
+        self._credit_seconds = min(self._credit_seconds + share * seconds, MAX_CREDIT_SECONDS)
+        self._miss_count += has_new_step
+
+    def charge_time(self, seconds: float) -> None:
+        self._credit_seconds -= seconds
+        self._failed_seconds += seconds
+
+    def add_new_kind(self) -> None:
+        """Earlier failures say little about a kind of space that has not been searched."""
+        self._credit_seconds, self._failed_seconds = MAX_CREDIT_SECONDS, self._failed_seconds / 2
+        self._check_count = 0
+        self._reset_passes()
+
+    def add_result(self, is_conclusive: bool) -> None:
+        self._check_count = 0
+        if is_conclusive:
+            self._credit_seconds, self._failed_seconds = MAX_CREDIT_SECONDS, 0
+            self._reset_passes()
+
+    def is_pass_due(self, kind: PassKind) -> bool:
+        return self._miss_count >= self._next_pass_counts[kind]
+
+    def start_pass(self, kind: PassKind) -> None:
+        """The likely pass starts after 0, 4, 10, 26 and 114 missed steps, and then after every 256."""
+        interval = min(self._miss_count**2 // 8 + 4, MAX_PASS_INTERVAL)
+        multiple = OTHER_PASS_MULTIPLE if kind is PassKind.OTHER else 1
+        self._next_pass_counts[kind] = self._miss_count + multiple * interval
+
+    def start_check(self) -> bool:
+        """Return whether to look for a missed step in the sequences that are already known."""
+        self._skipped_check_count += 1
+        if self._skipped_check_count <= (self._check_count // EAGER_CHECK_COUNT) ** 2:
+            return False
+        self._check_count, self._skipped_check_count = self._check_count + 1, 0
+        return self._credit_seconds > -MAX_CREDIT_SECONDS
+
+    def _reset_passes(self) -> None:
+        self._miss_count = 0
+        self._next_pass_counts = {PassKind.LIKELY: 0, PassKind.OTHER: FIRST_OTHER_PASS_COUNT}
