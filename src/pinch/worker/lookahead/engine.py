@@ -30,7 +30,7 @@ from pinch.worker.lookahead.refinement import (
 from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
 from pinch.worker.lookahead.sequences import Batch, Sequence
-from pinch.worker.lookahead.spaces import Space
+from pinch.worker.lookahead.spaces import Space, get_joined_key
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, StepHistory, Visit
 from pinch.worker.lookahead.tracks import Track
 
@@ -109,7 +109,8 @@ class Lookahead:
 
     def is_following(self, target: Target) -> bool:
         space = self._spaces.get((target.path, target.name))
-        histories = (track.history for track in space.tracks.values()) if space else ()
+        spaces = [space, self._spaces.get(get_joined_key(space.space.kind))] if space else []
+        histories = (track.history for other in filter(None, spaces) for track in other.tracks.values())
         return any(
             sum(step.is_explained for step in history.list_steps(2 * MIN_CONFIRMED_COUNT))
             >= MIN_CONFIRMED_COUNT
@@ -198,6 +199,8 @@ class Lookahead:
             -4 * MAX_SEARCHED_TRACK_COUNT :
         ]
         self._missed_tracks = dict.fromkeys(tracks)
+        # In one file's space, the records would match too, and forecast the other files' positions.
+        tracks = [track for track in tracks if track.is_restarting_records] or tracks
         return [track for track in reversed(tracks) if track.can_search][:MAX_SEARCHED_TRACK_COUNT]
 
     def _list_memories(self, track: Track) -> list[ProcessMemory]:

@@ -48,9 +48,14 @@ class ArrayKind:
     joined: JoinedSpace | None = None
 
 
-def are_interleaved(missed_paths: Iterable[str]) -> bool:
-    paths = list(missed_paths)
-    return len(list(itertools.groupby(paths))) > max(MIN_SWITCH_COUNT, len(paths) // 4)
+def are_interleaved(misses: Iterable[Read | Visit]) -> bool:
+    """Whether the readers switch between files. Workers that each read their own file do not."""
+    last_paths: dict[int, str] = {}
+    switches = []
+    for miss in misses:
+        switches.append(last_paths.get(miss.stream, miss.path) != miss.path)
+        last_paths[miss.stream] = miss.path
+    return sum(switches) >= max(MIN_SWITCH_COUNT, len(switches) // 4)
 
 
 class Locator:
@@ -86,9 +91,7 @@ class Locator:
                 if 4 * get_volume(box) <= math.prod(space.sizes):
                     yield from self._locate_in_joined_space(space, visit._replace(path=target.path))
             if all(target.path == read.path for target, _ in known):  # It is no chunk of a Zarr array.
-                yield from (
-                    (space, self._create_visit(read, number, box)) for space, box in self._locate_file(read)
-                )
+                yield from self._locate_file(read, number)
                 yield from self._locate_in_series(read, number)
 
     def _create_visit(self, read: Read, number: int, box: Box) -> Visit:
@@ -120,30 +123,32 @@ class Locator:
         kind.visits.append((member, visit))
         visits = [(member, visit)]
         if kind.joined is None:
-            missed_paths = (other.path for _, other in kind.visits if other.is_missed)
-            if not (visit.is_missed and are_interleaved(missed_paths)):
+            misses = (other for _, other in kind.visits if other.is_missed)
+            if not (visit.is_missed and are_interleaved(misses)):
                 return
             kind.joined, visits = JoinedSpace(member), list(kind.visits)
         for other_member, other in visits:
             kind.joined.add_member(other.path, other_member)
             yield kind.joined, other
 
-    def _locate_file(self, read: Read) -> Iterator[tuple[Space, Box]]:
+    def _locate_file(self, read: Read, number: int) -> Iterator[tuple[Space, Visit]]:
         ranks = self._get_space(get_family(read.path), RankSpace, read, self._get_finder, self._recent_files)
         if (file := self._recent_files.add_read(read)) not in ranks.model_files:
             ranks.model_files.append(file)
+        elif read.offset:  # A forecast of the file alone would not have named this part.
+            read = read._replace(is_missed=False)
         if self._last_paths.get(read.stream) == read.path:
             return
         if len(self._last_paths) > MAX_SPACE_COUNT**2:
             self._last_paths.clear()
         self._last_paths[read.stream] = read.path
-        yield ranks, ((read.ordinal, read.ordinal + 1),)
+        yield ranks, self._create_visit(read, number, ((read.ordinal, read.ordinal + 1),))
         if len(parts := NUMBER.split(read.path)) > 1:
             numbers = self._get_space(
                 tuple(parts[::2]), NumberSpace, read, self._get_finder, self._recent_files
             )
             numbers.model_files = ranks.model_files
-            yield numbers, numbers.locate_path(parts)
+            yield numbers, self._create_visit(read, number, numbers.locate_path(parts))
 
     def _locate_in_series(self, read: Read, number: int) -> Iterator[tuple[Space, Visit]]:
         """A data loader may number the samples of several recordings consecutively."""
@@ -153,7 +158,7 @@ class Locator:
         family.reads.append((read, number))
         reads = [(read, number)]
         is_outside = read.is_missed and not (family.series and family.series.has_file(read))
-        if is_outside and are_interleaved(other.path for other, _ in family.reads if other.is_missed):
+        if is_outside and are_interleaved(other for other, _ in family.reads if other.is_missed):
             ordinals = [other.ordinal for other, _ in family.reads]
             ordinals += family.series.ordinals if family.series else []
             family.series, reads = SeriesSpace(read, ordinals, self._get_finder()), list(family.reads)

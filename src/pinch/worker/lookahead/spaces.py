@@ -88,7 +88,7 @@ class JoinedSpace(Space):
     """Positions within any of several arrays of one kind. Another field of a record selects the array."""
 
     def __init__(self, model: Space) -> None:
-        super().__init__(("joined", model.kind), ("joined", model.kind), model.sizes)
+        super().__init__(get_joined_key(model.kind), get_joined_key(model.kind), model.sizes)
         self.is_bytes, self.merges_threads = model.is_bytes, model.merges_threads
         self.tolerance, self.miss_cost = model.tolerance, model.miss_cost
         self._members: OrderedDict[str, Space] = OrderedDict()  # By path.
@@ -106,6 +106,10 @@ class JoinedSpace(Space):
             return []
         box = tuple((start, min(stop, size)) for (start, stop), size in zip(box, member.sizes, strict=True))
         return next(member.map_boxes([box]), []) if all(start < stop for start, stop in box) else []
+
+
+def get_joined_key(kind: Hashable) -> Hashable:
+    return "joined", kind
 
 
 def list_cells(box: Box) -> list[tuple[int, ...]]:

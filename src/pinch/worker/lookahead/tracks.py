@@ -46,6 +46,14 @@ class Track:
         return self.needs_cursor and bool(self.previous or self._get_patterns() or self.needs_names)
 
     @property
+    def is_restarting_records(self) -> bool:
+        """Whether a loop over (file, position) records was followed, and the reader still switches files."""
+        if not (self.miss and self.previous and self.previous.file_keys):
+            return False
+        steps = self.history.list_steps(MAX_MISS_AGE // 2, self.miss.stream)
+        return len({step.path for step in steps}) > 1
+
+    @property
     def needs_names(self) -> bool:
         return self.history.space.has_names and self.history.step_count >= NAME_COUNT
 
