@@ -69,5 +69,8 @@ def test_large_dataset_in_a_large_group_is_a_target(tmp_path):
         )
     size, engine = (tmp_path / "probes.h5").stat().st_size, Engine(DirectorySource(tmp_path), ())
     engine.add_reads([Read("probes.h5", size, 0, size, 0, False)])
-    reads = [Read("probes.h5", size, offset, 512, 0, False) for offset in (header_offset, data_offset + 1000)]
+    reads = [
+        Read("probes.h5", size, *item, 0, False)
+        for item in ((header_offset, 512), (data_offset + 1000, 65536))
+    ]
     assert [target.name for _, (target, _) in engine.add_reads(reads)] == ["//*", "/probe_50"]

@@ -31,6 +31,7 @@ from pinch.policy.inference.targets import (
 MAX_OBJECT_COUNT = 1024
 MAX_CHUNK_COUNT = 1 << 16  # Of all the chunk tables of a file.
 MAX_TABLE_COUNT = 16
+RECENT_OFFSET_COUNT = 128
 MAX_INDEX_CHUNK_BYTES = 4 << 20
 MAX_READ_BLOCK_COUNT = 8192
 MAX_METADATA_READ_BYTES = 8 << 10
@@ -132,14 +133,11 @@ class Hdf5Decoder(Decoder):
         self._tables: dict[str, ChunkTable] = {}
         self._member_tables: dict[str, MemberTable] = {}  # By the group's name.
         self._link_count = 0
-        self._recent_offsets: deque[int] = deque(maxlen=MAX_OBJECT_COUNT)
+        self._recent_offsets: deque[int] = deque(maxlen=RECENT_OFFSET_COUNT)
         self._unscanned_members: dict[int, str] = {}  # By the address of the header.
 
     def note_read(self, read: Read) -> None:
         self._recent_offsets.append(read.offset)
-        if self._object_count < MAX_OBJECT_COUNT and (name := self._unscanned_members.pop(read.offset, None)):
-            self._pending_names.append(name)
-            self._object_count, self._is_scanned = self._object_count + 1, False
         blocks = self._raw.read_blocks
         for block in range(read.offset // BLOCK_BYTES, (read.offset + read.length - 1) // BLOCK_BYTES + 1):
             self._is_scanned &= block in blocks or read.length > MAX_METADATA_READ_BYTES
@@ -158,6 +156,8 @@ class Hdf5Decoder(Decoder):
         if locations := list(filter(None, (table.locate(read) for table in self._member_tables.values()))):
             return locations
         self._scan_objects()
+        if read.length > MAX_METADATA_READ_BYTES:
+            self._scan_opened_members()
         self._unexplained_count += read.is_predicted is not None
         # A chunk table costs fetches, so it is loaded only for reads that do not look like metadata.
         is_data = read.length > MAX_METADATA_READ_BYTES or self._unexplained_count > MAX_METADATA_READ_COUNT
@@ -167,6 +167,7 @@ class Hdf5Decoder(Decoder):
 
     def get_columns(self) -> list[Column]:
         self._scan_objects()
+        self._scan_opened_members()
         return [
             column
             for name, columns in self._columns.items()
@@ -226,6 +227,13 @@ class Hdf5Decoder(Decoder):
                 self._pending_names.append(name)
         self._raw.is_restricted = False
 
+    def _scan_opened_members(self) -> None:
+        for offset in self._unscanned_members.keys() & self._recent_offsets:
+            if self._object_count < MAX_OBJECT_COUNT:
+                self._pending_names.append(self._unscanned_members.pop(offset))
+                self._object_count, self._is_scanned = self._object_count + 1, False
+        self._scan_objects()
+
     def _list_group(self, name: str, group: Any) -> list[str]:
         """Return the members to scan. Those of a large group are scanned once the analysis opens them."""
         links: list[Link] = []
@@ -241,9 +249,8 @@ class Hdf5Decoder(Decoder):
         children = {link.address: f"{name.rstrip('/')}/{link.name}" for link in links}
         if len(links) >= MIN_MEMBER_COUNT:
             self._member_tables[name] = MemberTable(self._source, self._raw, self.path, group, links)
-            opened = children.keys() & set(self._recent_offsets)
             self._unscanned_members |= children
-            children = {address: self._unscanned_members.pop(address) for address in opened}
+            return []
         self._object_count += len(children)
         return list(children.values())
 

@@ -16,10 +16,12 @@ PARSE_ERRORS = (OSError, KeyError, RuntimeError, ValueError, TypeError)
 
 
 class SourceFile(io.RawIOBase):
-    """While `is_restricted`, a read fails unless the analysis has read its first block."""
+    """While `is_restricted`, a read fails unless its first block is a read or a requested one."""
 
     def __init__(self, source: Source, path: str, size: int) -> None:
-        self.read_blocks: dict[int, None] = {}
+        self.read_blocks: dict[int, None] = {}  # By the analysis.
+        self.requested_blocks: set[int] = set()  # Those that a prefetch has named.
+        self.refused_block: int | None = None
         self.is_restricted = False
         self.tree_rank = 0  # The rank of the dataset whose chunk B-tree is being walked.
         self.recent_extents: deque[Extent] = deque(maxlen=RECENT_EXTENT_COUNT)
@@ -38,7 +40,9 @@ class SourceFile(io.RawIOBase):
         return self._position
 
     def readinto(self, buffer: Any) -> int:
-        if self.is_restricted and self._position // BLOCK_BYTES not in self.read_blocks:
+        block = self._position // BLOCK_BYTES
+        if self.is_restricted and block not in self.read_blocks and block not in self.requested_blocks:
+            self.refused_block = block
             raise UnreadableError(f"the analysis has not read offset {self._position} of {self._path}")
         data = self._nodes.pop((self._path, self._position, len(buffer)), None)
         data = data or self._source.read(self._path, self._position, len(buffer))

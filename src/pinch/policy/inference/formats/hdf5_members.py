@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import re
 from bisect import bisect_right
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -13,14 +13,14 @@ import h5py
 from pinch.policy.inference.formats.hdf5_file import PARSE_ERRORS, SourceFile
 from pinch.policy.inference.source import BLOCK_BYTES, Extent, Read, Source
 from pinch.policy.inference.targets import Cell, GridTarget, Location
-from pinch.policy.predictors.lru import touch_entry
 
 MIN_MEMBER_COUNT, MAX_MEMBER_COUNT = 64, 1 << 14
 MAX_OBJECT_COUNT = 16  # Of one member.
 MAX_EXTENT_COUNT = 64  # Of one dataset.
 MAX_CACHED_COUNT = 2048
-BATCH_LENGTH = 20  # The members whose headers one prefetch can name.
-BATCH_COUNT = 2
+MIN_BATCH_LENGTH, MAX_BATCH_LENGTH = 24, 80  # In members whose headers are loaded together.
+MAX_ROUND_COUNT = 8
+PREFETCH_BLOCK_COUNT = 64  # The most that one request may name.
 MODEL_COUNT = 4
 HEADER_BYTES = 512  # The library's first read of an object.
 RECENT_READ_COUNT = 256
@@ -51,7 +51,7 @@ class MemberTable:
         self._links = sorted(links, key=lambda link: split_numbers(link.name))
         self._addresses = sorted(link.address for link in links)
         self._ranks = {link.address: rank for rank, link in enumerate(self._links)}  # By offset.
-        self._members: OrderedDict[int, Member] = OrderedDict()  # By rank.
+        self._members: dict[int, Member] = {}  # By rank.
         self._recent_ranks: deque[int] = deque(maxlen=MODEL_COUNT + 1)
         self._recent_reads: deque[Read] = deque(maxlen=RECENT_READ_COUNT)
         names = tuple(link.name for link in self._links)
@@ -67,30 +67,45 @@ class MemberTable:
         return self.target, cells
 
     def _map_cells(self, cells: list[Cell]) -> Iterator[list[Extent]]:
-        new_ranks = [rank for (rank,) in cells if rank not in self._members][: BATCH_COUNT * BATCH_LENGTH]
-        for start in range(0, len(new_ranks), BATCH_LENGTH):
-            self._prefetch_headers(new_ranks[start : start + BATCH_LENGTH])
-        read_names = self._list_read_datasets()
+        model_ranks = list(self._recent_ranks)[:-1]
+        ranks = dict.fromkeys([*model_ranks, *(rank for (rank,) in cells)])
+        length = min(MIN_BATCH_LENGTH + len(self._members), MAX_BATCH_LENGTH)
+        while len(self._members) > MAX_CACHED_COUNT:
+            del self._members[next(iter(self._members))]
+        self._load_members([rank for rank in ranks if rank not in self._members][:length])
+        read_names = self._list_read_datasets(model_ranks)
         for (rank,) in cells:
-            if rank not in self._members and rank not in new_ranks:
+            if (member := self._members.get(rank)) is None:
                 return
-            member = self._get_member(rank)
             parts = (member.datasets.get(name, ()) for name in read_names)
             yield [*member.metadata, *itertools.chain.from_iterable(parts)]
 
-    def _prefetch_headers(self, ranks: list[int]) -> None:
-        """The metadata that does not fit beside a member's header is usually beside the next one."""
-        offsets = []
+    def _load_members(self, ranks: list[int]) -> None:
+        """A member's metadata is a chain of dependent reads. Each round fetches the next block of each."""
+        file, offsets = self._file, []
         for link in map(self._links.__getitem__, ranks):
+            # What does not fit beside a member's header is often beside the next one.
             following = self._addresses[bisect_right(self._addresses, link.address) :][:1]
             offsets += [link.node_offset, link.address, *following]
-        blocks = dict.fromkeys(offset // BLOCK_BYTES for offset in offsets)
-        self._source.prefetch([(self.target.path, block * BLOCK_BYTES, BLOCK_BYTES) for block in blocks])
+        blocks = list(dict.fromkeys(offset // BLOCK_BYTES for offset in offsets))
+        self._members |= dict.fromkeys(ranks, Member([], {}))
+        file.is_restricted = True
+        try:
+            for _ in range(MAX_ROUND_COUNT):
+                extents = [(self.target.path, block * BLOCK_BYTES, BLOCK_BYTES) for block in blocks]
+                for start in range(0, len(extents), PREFETCH_BLOCK_COUNT):
+                    self._source.prefetch(extents[start : start + PREFETCH_BLOCK_COUNT])
+                file.requested_blocks.update(blocks)
+                refusals = {rank: block for rank in ranks if (block := self._load_member(rank)) is not None}
+                ranks, blocks = list(refusals), list(dict.fromkeys(refusals.values()))
+        finally:
+            file.is_restricted = False
+            file.requested_blocks.clear()
 
-    def _list_read_datasets(self) -> list[bytes]:
-        """Return the datasets of which the analysis has read at least half in a recent member."""
+    def _list_read_datasets(self, ranks: list[int]) -> list[bytes]:
+        """Return the datasets of which the analysis has read at least half in one of the members."""
         names: dict[bytes, None] = {}
-        for member in map(self._get_member, list(self._recent_ranks)[:-1]):
+        for member in map(self._members.__getitem__, ranks):
             for name, extents in member.datasets.items():
                 read_bytes = sum(
                     max(min(offset + length, read.offset + read.length) - max(offset, read.offset), 0)
@@ -101,27 +116,28 @@ class MemberTable:
                     names[name] = None
         return list(names)
 
-    def _get_member(self, rank: int) -> Member:
-        return touch_entry(self._members, rank, lambda: self._load_member(rank), MAX_CACHED_COUNT)
-
-    def _load_member(self, rank: int) -> Member:
+    def _load_member(self, rank: int) -> int | None:
+        """Return the block that it needs first, if there is one."""
         link, path = self._links[rank], self.target.path
-        datasets = {}
+        datasets, metadata, self._file.refused_block = {}, deque[Extent](), None
         with contextlib.suppress(*PARSE_ERRORS):
             member = h5py.h5o.open(self._group.id, link.name.encode())
             self._file.recent_extents.clear()  # The analysis has cached the group's own index.
+            metadata = self._file.recent_extents
             for name, dataset in iterate_datasets(member):
                 if ranges := list_stored_ranges(dataset):
                     datasets[name] = [(path, *item) for item in ranges]
-                    # In a later pass the library has cached the header, and reads only the data.
-                    if len(self._ranks) < 4 * MAX_MEMBER_COUNT:
-                        self._ranks[ranges[0][0]] = rank
+        # In a later pass the library has cached the header, and reads only the data.
+        if len(self._ranks) < 4 * MAX_MEMBER_COUNT:
+            self._ranks |= {offset: rank for extents in datasets.values() for _, offset, _ in extents}
+        header = path, link.address, HEADER_BYTES
         blocks = dict.fromkeys(
             position // BLOCK_BYTES
-            for _, offset, length in [(path, link.address, HEADER_BYTES), *self._file.recent_extents]
+            for _, offset, length in [header, *self._members[rank].metadata, *metadata]
             for position in (offset, offset + length - 1)
         )
-        return Member([(path, block * BLOCK_BYTES, BLOCK_BYTES) for block in blocks], datasets)
+        self._members[rank] = Member([(path, block * BLOCK_BYTES, BLOCK_BYTES) for block in blocks], datasets)
+        return self._file.refused_block
 
 
 def iterate_datasets(member: Any) -> Iterator[tuple[bytes, Any]]:
