@@ -15,6 +15,7 @@ from pinch.worker.lookahead.containers import iterate_containers
 from pinch.worker.lookahead.files import find_name_rule, list_cores
 from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
 from pinch.worker.lookahead.objects import iterate_fields, load_texts
+from pinch.worker.lookahead.raw_arrays import POOL_BYTES, is_object_arena
 from pinch.worker.lookahead.search import Search
 from pinch.worker.lookahead.steps import find_period
 from tests.support.lookahead import run_loop
@@ -97,6 +98,10 @@ LOOPS = {
     "numerals": "for row in [['a', str(row)] for row in draw_rows()]: read(770 * int(row[1]))",
     "keys of a dict": "for row in dict.fromkeys(draw_rows().tolist()): read(770 * row)",
     "raw array": "import array\nfor row in array.array('i', draw_rows().tolist()): read(770 * row)",
+    "column of a raw matrix": """
+        import array
+        for row in memoryview(array.array("q", draw_rows(400 * 7).tolist()))[3::7]: read(770 * row)
+    """,
     "indirect": """
         rows = draw_rows(300)
         for index in generator.permutation(300): read(770 * rows[index])
@@ -232,6 +237,13 @@ def test_fields_of_a_neighbor_in_memory_are_not_an_objects_own(own_memory):
     assert [field for field, _ in iterate_fields(own_memory, samples)] == [(16,), (24,), (32,), (40,)]
 
 
+def test_pools_of_small_objects_are_told_from_arrays(own_memory):
+    numbers, array = list(map(float, range(10_000))), np.arange(POOL_BYTES)
+    pool_address = id(numbers[-1]) - id(numbers[-1]) % POOL_BYTES
+    assert is_object_arena(own_memory.read_bytes(pool_address, POOL_BYTES), pool_address)
+    assert not is_object_arena(array.view(np.uint8), 0)
+
+
 def test_restarted_loop_costs_one_miss():
     outcome = run_loop("""
         rows = np.sort(draw_rows(50_000))
@@ -283,8 +295,8 @@ def test_failed_search_is_repeated_only_after_many_more_steps(monkeypatch):
         passes.append(memories)
         return iter(())
 
-    monkeypatch.setattr(Search, "search_likely_sequences", record_pass)
-    monkeypatch.setattr(Search, "search_other_sequences", record_pass)
+    for name in ("search_likely_sequences", "search_other_sequences", "search_wide_columns"):
+        monkeypatch.setattr(Search, name, record_pass)
     run_loop("for _ in range(300): read(770 * random.randrange(1_000_000))")
     assert 4 <= len(passes) <= 10
 

@@ -237,16 +237,17 @@ class Lookahead:
         return [kind for kind in self._pass_seconds if kind in self._passes or self._budget.is_pass_due(kind)]
 
     def _run_slice(self) -> None:
-        """After the first pass over the likely sequences, further ones share the time with the other pass."""
+        """After the first pass over the likely sequences, the kinds that are due share the time."""
         if not (tracks := self._list_searched_tracks()):
             return
         kind = min(self._list_pass_kinds(), key=self._pass_seconds.__getitem__)
         if kind not in self._passes:
             self._budget.start_pass(kind)
-            search = self._search
-            create_pass = (
-                search.search_other_sequences if kind is PassKind.OTHER else search.search_likely_sequences
-            )
+            create_pass = {
+                PassKind.LIKELY: self._search.search_likely_sequences,
+                PassKind.OTHER: self._search.search_other_sequences,
+                PassKind.WIDE: self._search.search_wide_columns,
+            }[kind]
             self._passes[kind] = create_pass(self._list_memories(tracks[0]))
         start_time = time.thread_time()
         for batch in self._passes[kind]:
@@ -256,7 +257,7 @@ class Lookahead:
                 break
         else:
             del self._passes[kind]
-            self._pass_seconds.setdefault(PassKind.OTHER, self._pass_seconds[PassKind.LIKELY])
+            self._pass_seconds = dict.fromkeys(PassKind, self._pass_seconds[kind]) | self._pass_seconds
         self._pass_seconds[kind] += time.thread_time() - start_time
 
     def _match_batches(self, tracks: list[Track], batches: Iterable[Batch]) -> bool:

@@ -18,6 +18,8 @@ VALUE_RANGES = {
     "f4": (MIN_POSITION, 1e9),
 }
 MIN_RUN_LENGTH = 8  # Twice as many for a column, since the fields of consecutive objects form short ones.
+POOL_BYTES, BLOCK_ALIGNMENT = 16 << 10, 16
+POOL_SIZE_INDEX, POOL_MAX_OFFSET = 9, 11  # The 32-bit fields szidx and maxnextoffset of pool_header.
 
 
 def mark_plausible_values(items: Array) -> Array:
@@ -26,11 +28,20 @@ def mark_plausible_values(items: Array) -> Array:
     return is_plausible
 
 
+def is_object_arena(content: Array, address: int) -> bool:
+    """Whether `content` is all pools of CPython's allocator, which hold only objects of up to 512 bytes."""
+    fields, step = content[-address % POOL_BYTES :].view(np.uint32), POOL_BYTES // 4
+    block_sizes = BLOCK_ALIGNMENT * (fields[POOL_SIZE_INDEX::step] + 1)
+    return bool(len(block_sizes) and (fields[POOL_MAX_OFFSET::step] + block_sizes == POOL_BYTES).all())
+
+
 def iterate_raw_runs(
     memory: ProcessMemory, segment: range, steps: Iterable[int], dtypes: Iterable[str] = VALUE_RANGES
 ) -> Iterator[Run]:
     """`steps` are the distances between consecutive values, in elements."""
     content = memory.read_bytes(segment.start, len(segment))
+    if is_object_arena(content, segment.start):
+        return
     for dtype in dtypes:
         items = content.view(dtype)
         is_plausible = mark_plausible_values(items)

@@ -83,7 +83,7 @@ class Search:
             yield from search_raw_arrays(memory, segments, [1])
 
     def search_other_sequences(self, memories: list[ProcessMemory]) -> Pass:
-        """Dictionaries, the rest of long containers, columns of raw matrices, and large raw arrays."""
+        """Dictionaries, the rest of long containers, columns of narrow raw matrices, and large raw arrays."""
         segment_lists = []
         for memory in memories:
             segment_lists.append(segments := (yield from list_segments(memory)))
@@ -98,7 +98,11 @@ class Search:
             yield from search_raw_arrays(memory, segments.likely, COLUMN_STEPS[0])
         for memory, segments in zip(memories, segment_lists, strict=True):
             yield from search_raw_arrays(memory, segments.unlikely, [1])
-            yield from search_raw_arrays(memory, segments.likely, COLUMN_STEPS[1])
+
+    def search_wide_columns(self, memories: list[ProcessMemory]) -> Pass:
+        """It costs as much as the other passes together, and only a matrix without a header needs it."""
+        for memory in memories:
+            yield from search_raw_arrays(memory, (yield from list_segments(memory)).likely, COLUMN_STEPS[1])
 
     def _search_containers(
         self, memory: ProcessMemory, segments: list[range]

@@ -6,14 +6,18 @@ from enum import Enum, auto
 MAX_CREDIT_SECONDS = 0.6
 FAILURE_SECONDS = 1.5
 MAX_PASS_INTERVAL = 256  # In missed steps.
-OTHER_PASS_MULTIPLE = 4  # The other pass costs more, and finds less.
-FIRST_OTHER_PASS_COUNT = 8
 EAGER_CHECK_COUNT = 8
 
 
 class PassKind(Enum):
     LIKELY = auto()
     OTHER = auto()
+    WIDE = auto()
+
+
+# The later kinds cost more and find less.
+FIRST_PASS_COUNTS = {PassKind.LIKELY: 0, PassKind.OTHER: 8, PassKind.WIDE: 24}
+INTERVAL_MULTIPLES = {PassKind.LIKELY: 1, PassKind.OTHER: 4, PassKind.WIDE: 8}
 
 
 class SearchBudget:
@@ -55,8 +59,7 @@ class SearchBudget:
     def start_pass(self, kind: PassKind) -> None:
         """The likely pass starts after 0, 4, 10, 26 and 114 missed steps, and then after every 256."""
         interval = min(self._miss_count**2 // 8 + 4, MAX_PASS_INTERVAL)
-        multiple = OTHER_PASS_MULTIPLE if kind is PassKind.OTHER else 1
-        self._next_pass_counts[kind] = self._miss_count + multiple * interval
+        self._next_pass_counts[kind] = self._miss_count + INTERVAL_MULTIPLES[kind] * interval
 
     def start_check(self) -> bool:
         """Return whether to look for a missed step in the sequences that are already known."""
@@ -68,4 +71,4 @@ class SearchBudget:
 
     def _reset_passes(self) -> None:
         self._miss_count = 0
-        self._next_pass_counts = {PassKind.LIKELY: 0, PassKind.OTHER: FIRST_OTHER_PASS_COUNT}
+        self._next_pass_counts = FIRST_PASS_COUNTS.copy()
