@@ -38,3 +38,21 @@ one cost: a shared agent could refuse the next script while the previous one's a
 
 Python does not reveal the argument of `sys.exit`. `exit_status_file.py` got it from libc's `on_exit`, for `save --from`, which is gone. A script's
 status in the history is now `unknown`, unless a read failed or an exception ended it.
+
+## Programs that outlive the script
+
+A detached job that had joined its submitter's agent failed when the submitter exited.
+
+| Option | Outcome |
+| --- | --- |
+| A program never shares the agent | Not built: the script could ignore its failure, and each program would take a budget |
+| A new session means a separate run | Not built: it is a guess, and `nohup` keeps the session |
+| Start another agent once the first is lost | Not built: every read in flight has the old agent's file IDs |
+| The program keeps a connection that has sent `KeepRun`, and the agent waits for it | Chosen. A plain fork keeps the run in the same way |
+
+## Two limits that stay
+
+- pytest replaces descriptor 2 with an unlinked file before it imports any test, so Pinch never sees the real standard error. Finding that takes
+  a guess among descriptors, or a plugin that every pytest of the environment would load.
+- Zarr runs a URL's reads in its own executor, and a notebook's interrupt reaches only the main thread, so nothing tells those reads that they were
+  abandoned. A separate, unbounded executor would cure only `get_store`, and leak a thread and a connection for each such read.

@@ -31,7 +31,6 @@ These were found since 0.2.0. Each was reproduced, and has no test yet.
 | --- | --- |
 | The default disk tier does not give up scratch space that the analysis needs | The analysis gets `ENOSPC` |
 | A notebook's interrupt leaves Zarr's threads waiting for a lost chunk, and in the end every Zarr read waits | Wait |
-| A detached job that shares its script's agent exits with 69 once the script has ended | Failure |
 | After `client.restart()`, a dask worker still refuses another version | Refusal |
 | Under pytest's capture, the message that names the lost chunk is not shown | Message |
 | A command in its own process group cannot use the terminal, and one that stops itself does not return the prompt | Wait. It no longer reads `EIO` |
@@ -108,6 +107,7 @@ The feature that guessed is gone.
 | New | `tar://FILE` without `::` waited for `--timeout` | `integration/test_import_archives::test_url_that_names_no_archive_is_refused` |
 | New | `tar://` was refused from a web server without range requests | `integration/test_import_archives::test_archive_is_imported_from_a_server_without_ranges` |
 | New | Beside a full disk, `verify` counted absent replicas, and `token revoke` advised reconnecting the node | `faults/test_full_disks` |
+| New | A detached job that shared its script's agent failed once the script had ended | `libraries/test_unreported_failures::test_program_that_shares_the_agent_outlives_its_script` |
 
 These were found since 0.2.0, and have no file.
 

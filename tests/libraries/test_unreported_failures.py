@@ -1,20 +1,23 @@
 """Without a launcher, a failed read or open never returns: it ends the script, or a service waits."""
 
 import contextlib
+import os
 import signal
 import subprocess
 import sys
 import textwrap
 import zlib
+from pathlib import Path
 
 import psutil
 import pytest
 
+from pinch.worker.client.process_tree import get_marker_path
 from tests.libraries.launching import REPOSITORY_DIRECTORY, create_variables
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, run_script, write_script
 from tests.support.trees import create_random_bytes
-from tests.support.waiting import TIMEOUT_SECONDS
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 CONTENT = create_random_bytes(1_000_000, 1)
 CHECKSUM = zlib.crc32(CONTENT)
@@ -488,3 +491,30 @@ def test_exhausted_descriptors_give_zarr_no_fill_values(cluster, tmp_path):
     result = run_script(cluster, code, tmp_path, cluster.publish_files(files).label)
     assert (result.returncode, result.stdout) == (69, "97\n"), result.stderr
     assert "Too many open files" in result.stderr
+
+
+@pytest.mark.parametrize("has_failure", [False, True])
+def test_program_that_shares_the_agent_outlives_its_script(cluster, label, tmp_path, has_failure):
+    body = f"""
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+        import pinch
+        if "PINCH_AGENT" in os.environ:
+            pinch.open(LABEL)
+            print(os.environ["PINCH_AGENT"], flush=True)
+            input()
+            print(read_file({{}}))
+        else:
+            pinch.open(LABEL, **{"LIMITED" if has_failure else "{}"})
+            subprocess.Popen([sys.executable, *sys.argv], stderr=subprocess.STDOUT, start_new_session=True)
+            signal.sigwait([signal.SIGUSR1])
+    """
+    command = [sys.executable, write_script(tmp_path, create_script(body)), label]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, env=cluster.environment, **pipes) as script:
+        address = script.stdout.readline().strip()
+        script.send_signal(signal.SIGUSR1)
+        assert script.wait(TIMEOUT_SECONDS) == 0
+        wait_until(lambda: not os.path.exists(get_marker_path(address)))  # The agent has seen the exit.
+        output = script.communicate("\n", TIMEOUT_SECONDS)[0]
+    assert "max-fetch limit" in output if has_failure else output == f"{CHECKSUM}\n", output
+    wait_until(lambda: f"@{address}" not in Path("/proc/net/unix").read_text())

@@ -84,6 +84,7 @@ class Agent:
         self._pinned_references: dict[tuple[str, str], Session] = {}
         self._is_step_scheduled = False
         self._is_finished = False
+        self._keeping_readers: dict[Reader, asyncio.Event] = {}  # Set when that reader has closed.
         self._poll_seconds = MIN_POLL_SECONDS
         self._admissions = admissions
         if lease is not None:  # The shared store holds what the processes displace.
@@ -157,6 +158,11 @@ class Agent:
     def report_script(self, exit_status: int | None) -> None:
         if self._script_reporter is not None:
             self._script_reporter.write_report(self.create_report(exit_status or 0), exit_status)
+
+    async def wait_for_programs(self) -> None:
+        """Return once no reader that has sent KeepRun is connected."""
+        while self._keeping_readers:
+            await next(iter(self._keeping_readers.values())).wait()
 
     async def close(self, exit_status: int) -> None:
         """Store the traces, end the registrations and free the cache, once."""
@@ -246,6 +252,8 @@ class Agent:
         self._consume_logs()
         self._reads.release_reader(reader)
         self._page_requests.release_reader(reader)
+        if closed_event := self._keeping_readers.pop(reader, None):
+            closed_event.set()
         self._schedule_step()
 
     def _handle_request(self, reader: Reader, request_id: int, request: Request) -> None:
@@ -272,6 +280,9 @@ class Agent:
             case messages.Interrupt():
                 self._services.fetcher.expire_awaited_transfers(INTERRUPT_GRACE_SECONDS)
                 self._stalls.expire_requests()
+            case messages.KeepRun() if not self._is_finished:
+                self._keeping_readers.setdefault(reader, asyncio.Event())
+                reader.send(request_id, Done())
             case _:
                 self._start_task(self._answer_request(reader, request_id, request))
         self._schedule_step()

@@ -9,7 +9,7 @@ import resource
 import socket
 import threading
 import traceback
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn
 
 import uvloop
 
@@ -40,6 +40,11 @@ STAGED_MODULES = (
 LOOP_ITERATIONS_PER_STAGE = 4
 
 
+class ExitEvents(NamedTuple):
+    owner: asyncio.Event
+    supervisor: asyncio.Event  # Of a shared agent.
+
+
 def run_agent(
     owner: socket.socket,
     launch: Launch,
@@ -66,9 +71,9 @@ def run_agent(
     if marker_path:
         with contextlib.suppress(OSError):
             os.close(os.open(marker_path, os.O_CREAT | os.O_EXCL, 0o600))
-    end = watch_owner(loop, owner, pidfds, lease, marker_path)
+    exits = watch_owner(loop, owner, pidfds, lease, marker_path)
     loop.run_until_complete(
-        serve(launch, socket.socket(fileno=listener_descriptor), end, lease, early_connection)
+        serve(launch, socket.socket(fileno=listener_descriptor), exits, lease, early_connection)
     )
     # A thread that is blocked on a hung disk delays the exit, and others wait for these descriptors' end.
     for descriptor in (2, *([owner.fileno(), lease.supervisor_descriptor] if lease else [])):
@@ -82,15 +87,14 @@ def watch_owner(
     pidfds: list[int],
     lease: "Lease | None",
     marker_path: bytes | None,
-) -> asyncio.Event:
-    """Return an event that is set when the agent is to exit."""
-    end = asyncio.Event()
+) -> ExitEvents:
+    exits = ExitEvents(asyncio.Event(), asyncio.Event())
 
     def handle_owner_exit() -> None:
         if marker_path:
             with contextlib.suppress(OSError):
                 os.remove(marker_path)
-        end.set()
+        exits.owner.set()
 
     def handle_event(descriptor: int) -> None:
         loop.remove_reader(descriptor)
@@ -102,7 +106,7 @@ def watch_owner(
                 handle_owner_exit()
         else:
             print_notice("the shared agent has exited, so this run can read no more data")
-            end.set()
+            exits.supervisor.set()
 
     def watch_process(descriptor: int) -> None:
         wait_for_exit(descriptor)
@@ -112,16 +116,23 @@ def watch_owner(
         threading.Thread(target=watch_process, args=[descriptor], daemon=True).start()
     for descriptor in (owner.fileno(), *([lease.supervisor_descriptor] if lease else [])):
         loop.add_reader(descriptor, handle_event, descriptor)
-    return end
+    return exits
 
 
 async def serve(
     launch: Launch,
     listener: socket.socket,
-    end: asyncio.Event,
+    exits: ExitEvents,
     lease: "Lease | None",
     early_connection: EarlyConnection | None,
 ) -> None:
+    agent = None
+
+    async def wait_for_run() -> None:
+        await exits.owner.wait()
+        if agent is not None:
+            await agent.wait_for_programs()
+
     async with contextlib.AsyncExitStack() as stack:
         try:
             admissions = AdmissionClient(launch.settings, launch.reference, early_connection)
@@ -144,7 +155,8 @@ async def serve(
         except PinchError as error:
             loop = asyncio.get_running_loop()
             loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
-        await end.wait()
+        tasks = [asyncio.create_task(wait_for_run()), asyncio.create_task(exits.supervisor.wait())]
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
 
 
 async def import_modules() -> None:

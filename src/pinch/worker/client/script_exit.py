@@ -81,7 +81,8 @@ def end_script(error: PinchError) -> NoReturn:
     try:
         # A signal handler must neither delay the exit nor raise.
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        if not report_script(error.exit_status, error):
+        # The agent writes to the script's standard error. A program that has outlived it may have another.
+        if not report_script(error.exit_status, error) or find_agent_owner_pid() is None:
             print_notice(f"the run failed: {error}")
     finally:
         try:

@@ -18,7 +18,7 @@ from pinch.model.stalls import StallReport
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
 # Increase it with any change to these messages, launch.py, the shared memory or the shared agent's requests.
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 RELEASE_MISMATCH_MESSAGE = (
     "the analysis and its agent are different releases of Pinch: upgrade the older of the `pinch` command "
     "and the `pinch` package in the analysis's environment, so that both have the same release"
@@ -262,6 +262,10 @@ class ReportFailure(Message):
     failure: Failure
 
 
+class KeepRun(Message):
+    """Makes a script's run last until this connection has closed, even if the script exits earlier."""
+
+
 class ReportScript(Message):
     """Has the agent print and record the run of a script without a launcher, and store its traces."""
 
@@ -282,6 +286,7 @@ Request = (
     | SetLimit
     | AddReadBlocks
     | KeepRegistration
+    | KeepRun
     | Interrupt
     | GetFailure
     | ReportFailure
