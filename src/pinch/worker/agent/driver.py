@@ -25,7 +25,7 @@ if TYPE_CHECKING:
 DEMAND_TRANSFER_BLOCKS = 8
 MIN_SPLIT_BLOCKS = 3  # A smaller demand gains less from a second node than the request costs.
 PREFETCH_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
-MAX_DISK_BATCH_BLOCKS = 32
+MAX_DISK_BATCH_BLOCKS = 16
 
 DiskInstruction = TypeVar("DiskInstruction", Load, Spill)
 
@@ -169,9 +169,9 @@ class Driver:
             else:
                 spills.append(instruction)
         if self._disk is not None:
-            for load_batch in group_adjacent(loads):
+            for load_batch in split_batches(loads):
                 self.services.start_task(self._load_blocks(self._disk, load_batch))
-            for spill_batch in group_adjacent(spills):
+            for spill_batch in split_batches(spills):
                 self.services.start_task(self._spill_blocks(self._disk, spill_batch))
 
     def _start_fetch(self, fetch: Fetch) -> None:
@@ -218,20 +218,13 @@ class Driver:
         self.services.schedule_step()
 
     async def _spill_blocks(self, disk: DiskTier, spills: list[Spill]) -> None:
-        is_written = await disk.write_blocks(spills)
+        written_slots = await disk.write_blocks(spills)
         for spill in spills:
-            self.services.scheduler.complete_spill(spill.key, is_written)
+            self.services.scheduler.complete_spill(spill.key, spill.disk_slot in written_slots)
         self.services.schedule_step()
 
 
-def group_adjacent(instructions: list[DiskInstruction]) -> Iterator[list[DiskInstruction]]:
-    batch: list[DiskInstruction] = []
-    for instruction in sorted(instructions, key=lambda instruction: instruction.disk_slot):
-        if batch and (
-            instruction.disk_slot != batch[-1].disk_slot + 1 or len(batch) == MAX_DISK_BATCH_BLOCKS
-        ):
-            yield batch
-            batch = []
-        batch.append(instruction)
-    if batch:
-        yield batch
+def split_batches(instructions: list[DiskInstruction]) -> Iterator[list[DiskInstruction]]:
+    """Yield batches in the order of use, each sorted so that adjacent disk slots share a system call."""
+    for start in range(0, len(instructions), MAX_DISK_BATCH_BLOCKS):
+        yield sorted(instructions[start : start + MAX_DISK_BATCH_BLOCKS], key=lambda item: item.disk_slot)

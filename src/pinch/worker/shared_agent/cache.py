@@ -13,7 +13,7 @@ from pinch.worker.fetch.disk_copier import LoadJob
 from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.fetch.transfer import Transfer
 from pinch.worker.ipc.arena import ArenaWriter, create_seal
-from pinch.worker.shared_agent.store import Block, Lane, create_block_name, group_adjacent_slots
+from pinch.worker.shared_agent.store import Block, Lane, create_block_name
 
 MAX_WRITE_BLOCKS = 64
 WRITE_DELAY_SECONDS = 0.005  # Blocks that arrive within it share a write.
@@ -81,15 +81,13 @@ class SharedCache:
 
     async def _load_blocks(self, transfer: Transfer, hits: list[Hit], deliver: Delivery) -> None:
         assert transfer.slots is not None
-        for indexes in group_adjacent_slots([hit.slot for hit in hits]):
-            batch = hits[indexes.start : indexes.stop]
-            memory_slots = [transfer.slots[hit.block_index] for hit in batch]
-            job = LoadJob(batch[0].slot, memory_slots, [hit.length for hit in batch])
-            for hit, digest in zip(batch, (await self._processes.run_disk_job(job)).digests, strict=True):
-                if self._lane.store.verify_block(hit.slot, hit.name, digest):
-                    transfer.missing_indexes.remove(hit.block_index)
-                    self._services.record.bytes_reused += hit.length
-                    deliver(hit.block_index, digest, hit.length)
+        memory_slots = [transfer.slots[hit.block_index] for hit in hits]
+        job = LoadJob([hit.slot for hit in hits], memory_slots, [hit.length for hit in hits])
+        for hit, digest in zip(hits, (await self._processes.run_disk_job(job)).digests, strict=True):
+            if self._lane.store.verify_block(hit.slot, hit.name, digest):
+                transfer.missing_indexes.remove(hit.block_index)
+                self._services.record.bytes_reused += hit.length
+                deliver(hit.block_index, digest, hit.length)
         if transfer.missing_indexes:
             self._services.fetcher.start_transfer(transfer)
 

@@ -9,7 +9,6 @@ The file is divided into segments. Each lane, which one run at a time holds, app
 
 import mmap
 import time
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -172,12 +171,3 @@ class Lane:
         self._last_use = now
         self._priority -= 1
         return self._priority
-
-
-def group_adjacent_slots(slots: list[int]) -> Iterator[range]:
-    """Yield the ranges of indexes in `slots` that one read can serve."""
-    start = 0
-    for index in range(1, len(slots) + 1):
-        if index == len(slots) or slots[index] != slots[index - 1] + 1:
-            yield range(start, index)
-            start = index
