@@ -10,6 +10,7 @@ from aiohttp import web
 
 from pinch.model.protocol import AdmissionRequest
 from pinch.server.metadata import admission_queue
+from pinch.server.metadata.admission_queue import AdmissionRate
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.run_registry import RunRegistry
 from tests.unit.test_catalog import publish_version, store  # noqa: F401
@@ -61,3 +62,9 @@ async def test_hedged_admissions_do_not_bisect_a_batch(store, monkeypatch):  # n
     assert all(record.version == version for record in records)
     assert store._apply_transaction.await_count == 1
     assert len(await store.get_range("runs/")) == 64
+
+
+def test_only_the_first_runs_of_a_study_find_the_replica_quiet():
+    rate = AdmissionRate()
+    assert [rate.record_admission(index / 50) for index in range(500)] == [True] * 4 + [False] * 496
+    assert all(rate.record_admission(seconds) for seconds in range(20, 60, 2))

@@ -123,6 +123,7 @@ class Admission(msgspec.Struct, frozen=True):
     root_page: bytes
     traces: list[TraceSummary]  # Best match first; among equal matches, complete traces first.
     cache_addresses: dict[str, list[str]] = {}  # HOST:PORT#FINGERPRINT of live cache nodes, by site.
+    is_quiet: bool = False  # Few runs are starting, so this one may spend bytes to save round trips.
 
 
 class Renewal(msgspec.Struct, frozen=True):

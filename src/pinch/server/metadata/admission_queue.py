@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
+from collections import deque
 from collections.abc import AsyncIterator
 
 from aiohttp import web
@@ -15,6 +16,18 @@ MAX_RETRY_WAIT_SECONDS = 2.5  # A refused worker hedges later. Waiting longer pu
 MAX_REFUSED_COUNT = 16384
 RETRIES_PER_SECOND = 200
 MAX_RETRY_AFTER_SECONDS = 10
+MAX_QUIET_COUNT, QUIET_SECONDS = 4, 4  # More admissions in that time may be the start of a study.
+
+
+class AdmissionRate:
+    def __init__(self) -> None:
+        self._times = deque([-math.inf] * MAX_QUIET_COUNT, MAX_QUIET_COUNT)
+
+    def record_admission(self, now: float) -> bool:
+        """Return whether this replica is quiet (journal/prefetch-regression.md)."""
+        is_quiet = now - self._times[0] > QUIET_SECONDS
+        self._times.append(now)
+        return is_quiet
 
 
 class RetrySchedule:

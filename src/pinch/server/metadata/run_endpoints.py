@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 from aiohttp import web
 
@@ -12,7 +13,7 @@ from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import Claims, TokenSigner
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest, Renewal
-from pinch.server.metadata.admission_queue import AdmissionQueue
+from pinch.server.metadata.admission_queue import AdmissionQueue, AdmissionRate
 from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import VersionRecord
 from pinch.server.metadata.deduplication import get_request_guard
@@ -40,6 +41,7 @@ class RunEndpoints:
         self._traces = traces
         self._signer = signer
         self._queue = AdmissionQueue()
+        self._rate = AdmissionRate()
         self._caches = caches
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -84,9 +86,8 @@ class RunEndpoints:
                     traces = await self._traces.search_traces(dataset_id, admission.trace_query)
         capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
         cluster_map = self._fence.placement.cluster_map
-        return Admission(
-            record.version, capability, cluster_map, root_page, traces, self._caches.group_live_addresses()
-        )
+        caches, is_quiet = self._caches.group_live_addresses(), self._rate.record_admission(time.monotonic())
+        return Admission(record.version, capability, cluster_map, root_page, traces, caches, is_quiet)
 
     async def _renew_run(self, request: web.Request) -> web.Response:
         dataset_id, run_id = _authorize_run(request)
