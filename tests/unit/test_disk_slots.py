@@ -40,5 +40,7 @@ def test_bad_sector_costs_one_slot():
 def test_only_a_series_of_failed_loads_shrinks_the_tier(is_verified, expected_capacity):
     slots = DiskSlots(SLOT_COUNT)
     for slot in spill_blocks(slots, SLOT_COUNT // 2, lambda slot: True):
-        slots.release_loaded(slot, is_verified(slot))
+        slots.record_load(slot, was_verified := is_verified(slot))
+        if was_verified:
+            slots.release(slot)
     assert slots.capacity == expected_capacity

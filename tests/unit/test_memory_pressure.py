@@ -83,11 +83,21 @@ def create_monitor(monkeypatch, limit_mib, budget_mib):
 async def test_prediction_process_has_room_beside_a_small_tier_below_512_mib(
     monkeypatch, limit_mib, budget_mib
 ):
-    assert create_monitor(monkeypatch, limit_mib, budget_mib)[0].max_process_count
+    monitor, scheduler = create_monitor(monkeypatch, limit_mib, budget_mib)
+    scheduler.block_clock = 1024 * MIB // BLOCK_BYTES
+    assert monitor.max_process_count
 
 
-async def test_prediction_process_has_room_before_the_first_read_below_512_mib(monkeypatch):
-    assert create_monitor(monkeypatch, 256, 128)[0].max_process_count == 1
+@pytest.mark.parametrize(
+    ("round_trip_seconds", "read_mib", "expected_count"), [(0.001, 0, 1), (0.0001, 20, 0), (0.0001, 42, 1)]
+)
+async def test_prediction_process_starts_at_launch_below_512_mib_unless_misses_are_cheap(
+    monkeypatch, round_trip_seconds, read_mib, expected_count
+):
+    monitor, scheduler = create_monitor(monkeypatch, 256, 128)
+    scheduler.link.min_round_trip_seconds = round_trip_seconds
+    scheduler.block_clock = read_mib * MIB // BLOCK_BYTES
+    assert monitor.max_process_count == expected_count
 
 
 @pytest.mark.parametrize(
@@ -116,7 +126,7 @@ async def test_tier_of_a_tiny_worker_grows_with_the_round_trip_and_the_reads(mon
     monitor, scheduler = create_monitor(monkeypatch, 256, 128)
     sizes_mib = []
     for round_trip_seconds, read_mib in [(0, 1), (0.01, 1), (0, 50), (0, 100)]:
-        scheduler.link.round_trip_seconds = round_trip_seconds
+        scheduler.link.min_round_trip_seconds = round_trip_seconds
         scheduler.block_clock = read_mib * MIB // BLOCK_BYTES
         monitor._sample_memory()
         sizes_mib.append(round(scheduler.cache.slot_count * BLOCK_BYTES / MIB))

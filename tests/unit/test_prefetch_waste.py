@@ -1,6 +1,7 @@
 """Prefetch causes no fetch storm, whatever the number of readers and the round trip that load inflates."""
 
 import random
+from unittest.mock import Mock
 
 import pytest
 
@@ -118,3 +119,25 @@ def test_blocks_that_a_decoder_has_read_do_not_count_as_waste(is_decoded):
                 scheduler.record_decoder_read(fetch.first_key)
         scheduler.cancel_plan(plan)
     assert (fetched_count == block_count) == is_decoded
+
+
+def test_scan_has_a_wide_window_only_on_a_quiet_cluster():
+    reads = [Read(b"0.bin", offset, MIB // 2, 0.003) for offset in range(0, 48 * MIB, MIB // 2)]
+    arguments = create_manifest({b"0.bin": 256 * MIB}), divide_budget(64 * MIB, 64 * MIB)
+    busy, quiet = (Simulation(*arguments, LinkProfile(0.02, 590e6)) for _ in range(2))
+    busy.scheduler.link.min_round_trip_seconds = quiet.scheduler.link.min_round_trip_seconds = 0.02
+    quiet.scheduler.link.is_cluster_quiet = True
+    busy_result, quiet_result = busy.run(reads), quiet.run(reads)
+    assert quiet_result.miss_count < busy_result.miss_count / 2
+    assert busy_result.fetched_blocks <= 1.1 * busy_result.distinct_blocks
+
+
+def test_second_pass_over_the_disk_tier_is_loaded_ahead_and_not_written_again():
+    reads = [Read(b"0.bin", offset, MIB // 2, 0.003) for offset in range(0, 48 * MIB, MIB // 2)]
+    manifest, budget = create_manifest({b"0.bin": 48 * MIB}), divide_budget(128 * MIB, 24 * MIB)
+    first_pass = Simulation(manifest, budget, LinkProfile(0.02, 590e6)).run(reads)
+    simulation = Simulation(manifest, budget, LinkProfile(0.02, 590e6))
+    simulation.scheduler.complete_spill = Mock(wraps=simulation.scheduler.complete_spill)
+    result = simulation.run(4 * reads)
+    assert result.fetched_blocks == result.distinct_blocks >= simulation.scheduler.complete_spill.call_count
+    assert result.miss_count <= first_pass.miss_count + 10

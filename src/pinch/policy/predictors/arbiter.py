@@ -72,12 +72,14 @@ class Arbiter:
             for plan in plans:
                 if plan.prediction.priority == Priority.REPLAY and plan.accuracy <= TRUSTED_ACCURACY:
                     scheduler.cancel_plan(plan)  # Popular blocks keep confirming a wrong alignment.
-        if not blocks.uncached_keys:
-            return Observation(access, False, True, plans, priority, False)
+        self._cancel_redundant_replays(plans)
+        if not blocks.needs_fetch:  # Chance alignments and wide guesses would displace the memory tier.
+            is_cached = not blocks.uncached_keys
+            return Observation(access, False, is_cached, plans, priority, False, blocks.is_on_disk)
         is_known = priority <= Priority.LOOKAHEAD or any(map(is_proven_trace, plans))
         self._coverages[target] = coverage + (is_known - coverage) / 16
         may_search = self._spend_search_time(blocks.is_absent, priority)
-        return Observation(access, blocks.is_absent, False, plans, priority, may_search)
+        return Observation(access, blocks.is_absent, False, plans, priority, may_search, blocks.is_on_disk)
 
     def accept_proposal(self, proposal: Prediction | Retention) -> bool:
         """Return whether the proposal is confident and funded, so that later predictors need not run."""
@@ -124,6 +126,20 @@ class Arbiter:
 
     def cancel_plan(self, plan: Plan) -> None:
         self._scheduler.cancel_plan(plan)
+
+    def _cancel_redundant_replays(self, plans: list[Plan]) -> None:
+        """Of the plans that match one read, cancel duplicates, and this run's trace beside a forecast."""
+        has_forecast = any(
+            plan.prediction.priority == Priority.LOOKAHEAD and plan.is_proven for plan in plans
+        )
+        replays = [plan for plan in plans if plan.prediction.priority == Priority.REPLAY]
+        for index, plan in enumerate(replays):
+            is_duplicate = plan.prediction.is_exhaustive and any(
+                other.is_active and other.prediction.is_exhaustive and other.has_same_entries(plan)
+                for other in replays[:index]
+            )
+            if is_duplicate or (has_forecast and not plan.prediction.knows_reuse):
+                self._scheduler.cancel_plan(plan)
 
     def _credit_plan(
         self, plan: Plan, used_count: int, wasted_count: int, cached_balance: int, earlier_plans: list[Plan]

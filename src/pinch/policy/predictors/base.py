@@ -33,10 +33,11 @@ class Observation(NamedTuple):
 
     access: Access
     is_absent: bool  # A block was neither cached nor on its way.
-    is_cached: bool  # Every block had been read before and was kept.
+    is_cached: bool  # Every block had been read before and was kept in memory.
     plans: list[Plan]  # Those that predicted it. Only the arbiter changes a plan.
     priority: int  # Of the first plan that named all its uncached blocks and can be relied on.
     may_search: bool  # Recent searches for a pattern have repaid their CPU time.
+    is_on_disk: bool = False  # A block had to be loaded from the disk tier.
 
 
 class Retention(NamedTuple):

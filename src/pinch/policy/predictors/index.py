@@ -79,7 +79,7 @@ class IndexPredictor:
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
         scheduler = self._scheduler
-        is_missed = read.is_absent
+        is_missed = read.is_absent or read.is_on_disk
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
         self._queue_read(access, is_predicted, is_missed)
         is_jump = self._history.run.access_count == 1
@@ -155,10 +155,11 @@ class IndexPredictor:
             for key in self._plans.keys() & forecast.replaced_ids:
                 self._arbiter.cancel_plan(self._plans.pop(key))
             return
+        discount = scheduler.link.waste_discount if source == "lookahead" else 1
         # Most forecast blocks go unused if the right rows are read in another order.
         if scheduler.is_wasteful(
             source,
-            2 / forecast.used_share - 1,
+            max(2 / forecast.used_share - 1, discount),
             MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index,
         ):
             for plan in self._plans.values():
@@ -181,7 +182,7 @@ class IndexPredictor:
             is_exhaustive=True,
             is_confident=True,  # Being replaced early says nothing against a forecast.
             min_reorder_count=forecast.reorder_count,
-            waste_penalty=CREDIT_PER_USED_BLOCK * forecast.used_share**2,
+            waste_penalty=CREDIT_PER_USED_BLOCK * forecast.used_share**2 / discount,
         )
         replaced = [self._plans.pop(key) for key in forecast.replaced_ids if key in self._plans]
         self._plans = {key: plan for key, plan in self._plans.items() if plan.is_active}

@@ -23,7 +23,7 @@ from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_
 from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.traces import LIVE_RUN_ID, Position
-from pinch.policy.scheduler.plan import TRUSTED_ACCURACY, Prediction
+from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, TRUSTED_ACCURACY, Prediction
 from pinch.policy.scheduler.scheduler import MAX_STREAM_COUNT
 
 SPARE_PLAN_COUNT = 4
@@ -205,6 +205,8 @@ class ReplayPredictor:
                 if len(table) > MAX_STREAM_COUNT:
                     del table[min(table, key=lambda key: table[key].last_access_index)]  # type: ignore
         self._cursors[key] = cursor
+        # A later pass of this run may read a subset of an earlier one.
+        discount = history.link.waste_discount if position.run_id == history.traces.run_id else 1
         return Prediction(
             "replay" if stream is None else "replay.stream",
             Priority.REPLAY,
@@ -220,7 +222,8 @@ class ReplayPredictor:
             initial_accuracy=1
             if is_certain
             else 0.5,  # A plan that few reads agree with has to earn its trust.
-            max_waste_ratio=MAX_WASTE_RATIO if stream is None else math.inf,
+            max_waste_ratio=MAX_WASTE_RATIO * discount if stream is None else math.inf,
+            waste_penalty=CREDIT_PER_USED_BLOCK / discount,
         )
 
     def _choose_key(self, position: Position) -> object:

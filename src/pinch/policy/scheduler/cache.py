@@ -9,6 +9,8 @@ from pinch.policy.scheduler.disk_slots import DiskSlots
 from pinch.policy.scheduler.eviction import EvictionQueue
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
 
+SPILL_BATCH_BLOCKS = 16
+
 
 class Cache:
     """A block is in memory, in flight to memory, on disk or absent. A pinned block is never evicted."""
@@ -21,6 +23,9 @@ class Cache:
         self.in_flight: set[int] = set()
         self.disk_slots: dict[int, int] = {}
         self.unread: set[int] = set()  # Prefetched, and not read since.
+        self._preloaded: set[int] = set()  # Loaded from disk for a plan, and not read since.
+        # The disk slots that hold blocks which are in memory too. Evicting those needs no write.
+        self._copies: dict[int, int] = {}
         self.free_slots = list(reversed(range(budget.memory_slot_count)))
         self.evictable = EvictionQueue(budget.memory_slot_count)
         self.spilling: dict[int, int] = {}  # Key to disk slot.
@@ -59,6 +64,10 @@ class Cache:
         return len(self.free_slots) + len(self.evictable) - self.excess_count
 
     @property
+    def fetching_count(self) -> int:
+        return len(self.in_flight) - len(self.loading)
+
+    @property
     def frequent_count(self) -> int:
         return len(self._frequent)
 
@@ -89,7 +98,11 @@ class Cache:
         return sum(key not in self.slots or key not in self._pin_counts for key in keys)
 
     def is_uncached(self, key: int) -> bool:
-        """Whether a read of the block needs a fetch, or would but for a prefetch."""
+        """Whether a read of the block needs a transfer, or would but for a prefetch."""
+        return key not in self.slots or key in self.unread or key in self._preloaded
+
+    def needs_fetch(self, key: int) -> bool:
+        """Like `is_uncached`, but only for transfers from the network."""
         return key in self.unread or not (key in self.slots or key in self.disk_slots)
 
     def must_wait_for_spill(self, key: int, is_ahead: bool) -> bool:
@@ -100,7 +113,7 @@ class Cache:
 
     def has_read_blocks(self, keys: range) -> bool:
         """Whether all of `keys` are in memory and have been read since they came."""
-        return all(map(self.slots.__contains__, keys)) and self.unread.isdisjoint(keys)
+        return not any(map(self.is_uncached, keys))
 
     def pin(self, key: int) -> None:
         count = self._pin_counts.get(key, 0)
@@ -121,12 +134,13 @@ class Cache:
         self._displaced_keys.clear()
 
     def record_read(self, key: int, counts_reuse: bool) -> None:
+        self._preloaded.discard(key)
         if key in self._displaced_keys:
             del self._displaced_keys[key]
             self.avoidable_fetch_count += 1
         elif key in self._refetched_keys:
             self._refetched_keys.remove(key)
-        elif self.avoidable_fetch_count and self.is_uncached(key):
+        elif self.avoidable_fetch_count and self.needs_fetch(key):
             self.avoidable_fetch_count -= 1
         if key in self.unread or not counts_reuse:
             self.unread.discard(key)
@@ -153,6 +167,8 @@ class Cache:
         self.in_flight.add(key)
         if key in self.disk_slots:
             self._fetch_count_since_load = 0
+            if not is_demand:
+                self._preloaded.add(key)
             self._disk_evictable.discard(key)
             self.loading[key] = self.disk_slots.pop(key)
             self.instructions.append(Load(key, slot, self.loading[key]))
@@ -186,20 +202,26 @@ class Cache:
         self._drop(key)
 
     def release_loaded_slot(self, key: int, is_verified: bool) -> None:
-        self._disk.release_loaded(self.loading.pop(key), is_verified)
+        disk_slot = self.loading.pop(key)
+        self._disk.record_load(disk_slot, is_verified)
+        if is_verified:
+            self._copies[key] = disk_slot
 
     def spill_victims(self, keeps_unpredicted: bool) -> None:
         """Evict ahead of need, moving the victims that may be read again to disk."""
         used_count = len(self.slots) + self._disk.used_count
         self.peak_slot_count = max(self.peak_slot_count, used_count)
+        min_count = min(self.free_target // 4, SPILL_BATCH_BLOCKS)
+        if len(self.free_slots) + len(self.spilling) > self.free_target - min_count:
+            return
         while len(self.free_slots) + len(self.spilling) < self.free_target and self.evictable:
             key, next_use = self.evictable.evict()
             self._disk.record_eviction()
             # A block that was prefetched and not read is worth a free disk slot, but no other block's.
             is_useful = next_use is not None or (
-                keeps_unpredicted and (key not in self.unread or bool(self._disk))
+                keeps_unpredicted and (key not in self.unread or bool(self._disk or self._copies))
             )
-            if is_useful and self._make_disk_room(next_use):
+            if is_useful and key not in self._copies and self._make_disk_room(next_use):
                 self.spilling[key] = self._disk.allocate()
                 self.instructions.append(Spill(key, self.slots[key], self.spilling[key]))
             else:
@@ -214,14 +236,21 @@ class Cache:
             return
         self._disk.record_write(disk_slot)
         if key in self._pin_counts:
-            self._disk.release(disk_slot)
+            self._copies[key] = disk_slot
         else:
-            self.free_slots.append(self.slots.pop(key))
-            self.disk_slots[key] = disk_slot
-            self._enqueue_block(self._disk_evictable, key)
+            self._move_to_disk(key, disk_slot)
+
+    def _move_to_disk(self, key: int, disk_slot: int) -> None:
+        self.free_slots.append(self.slots.pop(key))
+        self._preloaded.discard(key)
+        self.disk_slots[key] = disk_slot
+        self._enqueue_block(self._disk_evictable, key)
 
     def _make_disk_room(self, next_use: int | None) -> bool:
         if self._disk:
+            return True
+        if self._copies:
+            self._disk.release(self._copies.popitem()[1])
             return True
         if not self._disk_evictable:
             return False
@@ -244,11 +273,15 @@ class Cache:
         queue.add(key, self._get_next_use(key), key in self._frequent)
 
     def _drop(self, key: int) -> None:
-        self.free_slots.append(self.slots.pop(key))
-        self._forget(key)
+        if key in self._copies:
+            self._move_to_disk(key, self._copies.pop(key))
+        else:
+            self.free_slots.append(self.slots.pop(key))
+            self._forget(key)
 
     def _forget(self, key: int) -> None:
         self._frequent.discard(key)
+        self._preloaded.discard(key)
         self._refetched_keys.discard(key)
         if key in self.unread:
             self.unread.remove(key)

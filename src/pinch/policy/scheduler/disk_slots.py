@@ -44,12 +44,12 @@ class DiskSlots:
         self.used_count -= 1
         self._free.append(slot)
 
-    def release_loaded(self, slot: int, is_verified: bool) -> None:
-        """Scattered corrupt blocks leave the capacity alone. A series of them counts as an I/O error."""
+    def record_load(self, slot: int, is_verified: bool) -> None:
+        """Release the slot of a corrupt block. A series of them counts as an I/O error."""
         self._failed_load_count = 0 if is_verified else self._failed_load_count + 1
         if self._failed_load_count > MAX_CONSECUTIVE_FAILED_LOADS:
             self.retire(slot)
-        else:
+        elif not is_verified:
             self.release(slot)
 
     def retire(self, slot: int) -> None:

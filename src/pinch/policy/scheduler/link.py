@@ -16,6 +16,8 @@ SAMPLE_SECONDS = 0.1
 # With less in flight, the delivery rate shows the reader's pace and not the link's.
 SATURATING_BLOCKS = 96
 LATENCY_WINDOW_COUNT = 32
+SPARE_BLOCKS_PER_DISCOUNT = 16
+MAX_WASTE_DISCOUNT = 8
 
 
 class LinkEstimate:
@@ -23,6 +25,9 @@ class LinkEstimate:
         self.latency_seconds = 0.02  # Mean time from a request to its last block, including queues.
         self.round_trip_seconds = 0.02  # The lower quartile of the recent latencies without a queue.
         self.blocks_per_second = INITIAL_BLOCKS_PER_SECOND
+        # The kernel's lowest measurement, which load does not inflate. It is 0 until a version is open.
+        self.min_round_trip_seconds = 0.0
+        self.is_cluster_quiet = False
         self._latencies: deque[float] = deque(maxlen=LATENCY_WINDOW_COUNT)
         self._rates = deque([INITIAL_BLOCKS_PER_SECOND], maxlen=8)
         self._sample_start: float | None = None
@@ -33,6 +38,20 @@ class LinkEstimate:
     def round_trip_blocks(self) -> float:
         """The blocks that the link delivers in one round trip: what avoiding one miss is worth."""
         return self.round_trip_seconds * self.blocks_per_second
+
+    @property
+    def min_round_trip_blocks(self) -> float:
+        return self.min_round_trip_seconds * INITIAL_BLOCKS_PER_SECOND
+
+    @property
+    def spare_blocks(self) -> float:
+        """The blocks that may be wasted to avoid one miss."""
+        return self.min_round_trip_blocks if self.is_cluster_quiet else 0
+
+    @property
+    def waste_discount(self) -> float:
+        """By how many times a wasted block of a known sequence is cheaper than on a busy cluster."""
+        return min(max(self.spare_blocks / SPARE_BLOCKS_PER_DISCOUNT, 1), MAX_WASTE_DISCOUNT)
 
     @property
     def max_in_flight_blocks(self) -> int:

@@ -136,6 +136,14 @@ class Plan:
         """The pinned entries ahead of the foremost reader. Those behind it wait for slower threads."""
         return max(min(self.pinned_count, self.frontier - self._lead_position), 0)
 
+    def has_same_entries(self, other: "Plan") -> bool:
+        """Whether both plans continue with the same PROVEN_BLOCKS entries."""
+        keys = self._get_next_keys()
+        return len(keys) == PROVEN_BLOCKS and keys == other._get_next_keys()
+
+    def _get_next_keys(self) -> "array[int]":
+        return self._keys[self.head - self._base : self.head - self._base + PROVEN_BLOCKS]
+
     def continue_counts(self, previous: "Plan") -> None:
         self.confirmed_count, self._match_count = previous.confirmed_count, previous._match_count
 

@@ -28,6 +28,7 @@ PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
 UNPROVEN_PLAN_BLOCKS = 64
 BATCH_BLOCKS = 16
+MAX_LOADING_BLOCKS = 64  # A demand for the disk tier waits behind them.
 MAX_UPDATE_BLOCKS = 4096
 REORDER_COUNT_PER_STREAM = 6
 BATCH_READ_COUNT = 64  # What one worker of a pool may read while the others wait.
@@ -49,8 +50,10 @@ class NewBlocks(NamedTuple):
     """The blocks of a read that were not among the most recently read."""
 
     keys: list[int]
-    uncached_keys: set[int]  # They need a fetch, or would but for a prefetch.
+    uncached_keys: set[int]  # They need a transfer, or would but for a prefetch.
     is_absent: bool  # One of them is neither cached nor on its way.
+    is_on_disk: bool  # One of them is only in the disk tier.
+    needs_fetch: bool  # One of them needs a transfer from the network, or would but for a prefetch.
 
 
 def raise_error(error: Exception) -> None:
@@ -76,8 +79,8 @@ class Scheduler:
         self._waste_limit = WasteLimit()
         self._recent_count = min(32, slot_count // 8)
         self._recent = RecentBlocks(self._recent_count)
-        self._demand_reserve = budget.max_request_blocks + self._recent_count
-        self.min_slot_count = min(self._demand_reserve + BATCH_BLOCKS, slot_count)
+        self._demand_reserve = self._recent_count  # It grows to the largest request.
+        self.min_slot_count = min(budget.max_request_blocks + self._recent_count + BATCH_BLOCKS, slot_count)
         self.block_clock = 0  # The blocks read, except repeats of the most recent.
         self._completed_count = 0
         self._checked_access_index = self._paused_access_index = -1
@@ -188,16 +191,18 @@ class Scheduler:
         self.block_clock += len(new_keys)
         self._count_streams(stream)
         uncached_keys = set(filter(self.cache.is_uncached, new_keys))
-        is_absent = not uncached_keys <= self.cache.unread
-        if uncached_keys:
-            source = None if is_absent else self._unread_sources[min(uncached_keys)]
-            self._waste_limit.record_read(len(uncached_keys), source)
+        fetched_keys = set(filter(self.cache.needs_fetch, uncached_keys))
+        is_absent = not fetched_keys <= self.cache.unread
+        is_on_disk = not self.cache.disk_slots.keys().isdisjoint(uncached_keys)
+        if fetched_keys:
+            source = None if is_absent else self._unread_sources[min(fetched_keys)]
+            self._waste_limit.record_read(len(fetched_keys), source)
         for key in new_keys:
             self._record_read(key)
             self.cache.pin(key)
             if (displaced := self._recent.add(key)) is not None:
                 self.cache.unpin(displaced)
-        return NewBlocks(new_keys, uncached_keys, is_absent)
+        return NewBlocks(new_keys, uncached_keys, is_absent, is_on_disk, bool(fetched_keys))
 
     def record_decoder_read(self, key: int) -> None:
         """A block that the prediction process has read is not wasted, even if the analysis never reads it."""
@@ -243,6 +248,7 @@ class Scheduler:
     def request_blocks(self, request_id: int, keys: range) -> None:
         """Queue a demand for at most `budget.max_request_blocks` blocks. A Reply follows."""
         self._requests[request_id] = Request(keys)
+        self._demand_reserve = max(self._demand_reserve, len(keys))
         self._queued_request_ids.append(request_id)
 
     def release_request(self, request_id: int) -> None:
@@ -260,7 +266,7 @@ class Scheduler:
         return bool(self._waiters.get(key))
 
     def record_transfer(self, block_count: int, start_time: float, now: float) -> None:
-        self.link.record_transfer(block_count, start_time, now, len(self.cache.in_flight))
+        self.link.record_transfer(block_count, start_time, now, self.cache.fetching_count)
 
     def complete_block(self, key: int, fetched_bytes: int) -> bool:
         """Return whether `take_instructions` is due. Planning after every block would cost too much."""
@@ -385,7 +391,9 @@ class Scheduler:
             share = self._budget.plan_entry_count // sum(
                 other.prediction.is_exhaustive for other in self.plans
             )
-            length = max(length, min(16 * plan.confirmed_count, 8 * self.cache.capacity, share))
+            # A plan that continues another may be replaced as soon, so its own progress pays for its buffer.
+            paid_count = min(16 * plan.confirmed_count, self.cache.capacity + 16 * plan.head)
+            length = max(length, min(paid_count, 8 * self.cache.capacity, share))
         elif len(self.plans) > MAX_PLAN_COUNT:
             length = min(length, max(plan.frontier - plan.head, 0) + MATCH_SLACK_BLOCKS)
         if plan.head + length - plan.end >= BATCH_BLOCKS:
@@ -450,13 +458,14 @@ class Scheduler:
         credit = plan.credit
         if plan.prediction.is_open_ended and not plan.is_sparse:
             share_blocks = OPEN_ENDED_WINDOW_SHARE * self.block_clock
+            share_blocks = max(share_blocks, IN_FLIGHT_ROUND_TRIPS * self.link.spare_blocks)
             credit = min(credit, max(share_blocks, plan.prediction.min_open_ended_blocks))
         room = min(room, credit - plan.pinned_count)
         # Waiting for a batch lets adjacent blocks share a request.
         min_room = max(1, min(BATCH_BLOCKS, lead_count // 4))
         if room < min_room:
             return True
-        room = min(room, self.link.max_in_flight_blocks - len(cache.in_flight))
+        room = min(room, self.link.max_in_flight_blocks - cache.fetching_count)
         if room < min_room:
             return False
         # With several readers, the last slots are for the plans whose windows are below an equal share.
@@ -481,7 +490,8 @@ class Scheduler:
             if key is None:
                 return plan.is_exhausted
             if key not in cache.slots:
-                if not self.may_prefetch(key):
+                is_disk_busy = key in cache.disk_slots and len(cache.loading) >= MAX_LOADING_BLOCKS
+                if is_disk_busy or not self.may_prefetch(key):
                     break
                 # Without a free slot, a victim would be dropped instead of written to disk.
                 is_ahead = lead_count > required_count / 2 or len(cache.in_flight) >= sufficient_count

@@ -26,6 +26,7 @@ EXHAUSTED_SAMPLE_SECONDS = 0.05  # With nothing left to free, a sample can only 
 MAX_PREDICTION_PROCESS_COUNT = 4  # Each dataset has its own.
 MAX_AVOIDABLE_FETCH_BYTES = 4 << 20  # Beyond this `Cache.avoidable_fetch_count`, the tier is too small.
 WINDOW_ROUND_TRIPS = 2
+MIN_EARLY_ROUND_TRIP_SECONDS = 0.0005
 
 
 class MemoryMonitor:
@@ -36,7 +37,7 @@ class MemoryMonitor:
         self.pressure = MemoryPressure(arena.slot_count * BLOCK_BYTES)
         limit_bytes = self._gauge.limit_bytes
         is_small = limit_bytes < SMALL_WORKER_BYTES
-        self.max_process_count = (
+        self._max_process_count = (
             int(budget.prediction_bytes > 0) if is_small else MAX_PREDICTION_PROCESS_COUNT
         )
         self._is_growth_delayed = budget.prediction_bytes > 0 and limit_bytes < TINY_WORKER_BYTES
@@ -49,6 +50,14 @@ class MemoryMonitor:
         self._on_resize = on_resize
         self._loop = asyncio.get_running_loop()
         self._sample_memory()
+
+    @property
+    def max_process_count(self) -> int:
+        """Where misses are cheap, a tiny worker risks no memory for a process before the tier can pay."""
+        scheduler = self._scheduler
+        is_unpaid = (scheduler.block_clock - scheduler.min_slot_count) * BLOCK_BYTES < self._process_bytes
+        is_cheap = scheduler.link.min_round_trip_seconds < MIN_EARLY_ROUND_TRIP_SECONDS
+        return 0 if self._is_growth_delayed and is_unpaid and is_cheap else self._max_process_count
 
     def set_session_bytes(self, session_bytes: int) -> None:
         self.session_bytes = session_bytes
@@ -68,7 +77,9 @@ class MemoryMonitor:
         if not self._is_growth_delayed:
             return math.inf
         scheduler = self._scheduler
-        window_slot_count = scheduler.min_slot_count + WINDOW_ROUND_TRIPS * scheduler.link.round_trip_blocks
+        window_slot_count = (
+            scheduler.min_slot_count + WINDOW_ROUND_TRIPS * scheduler.link.min_round_trip_blocks
+        )
         return max(window_slot_count * BLOCK_BYTES, scheduler.block_clock * BLOCK_BYTES - self._process_bytes)
 
     def _resize_tier(self) -> None:

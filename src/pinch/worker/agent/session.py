@@ -159,6 +159,11 @@ class Session:
         services.start_task(self._follow_map())
         if services.fetcher.site:
             services.start_task(self._follow_cache_nodes())
+        link = services.scheduler.link
+        link.min_round_trip_seconds = (
+            services.metadata.get_round_trip_seconds() or link.min_round_trip_seconds
+        )
+        link.is_cluster_quiet = admission.is_quiet
         if not services.settings.is_prefetch_enabled:
             return
         is_same_command = False
@@ -169,7 +174,11 @@ class Session:
             self.traces.start_live_exchange()
             if query and (best := next(iter(self.traces.library.summaries.values()), None)):
                 is_same_command = best.query.command_key == query.command_key
-                self.predictors.start_trace(best, is_same_command)
+                # An edited script with the same arguments is not another shard of a study.
+                is_same_program = best.query.program_key == query.program_key
+                self.predictors.start_trace(
+                    best, is_same_program and best.query.argument_keys == query.argument_keys
+                )
         if query:  # Other runs read one file.
             self.warmer = ConnectionWarmer(
                 connections, self, services.record, self.version.size, services.start_task
