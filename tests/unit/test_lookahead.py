@@ -254,6 +254,25 @@ def test_restarted_loop_costs_one_miss():
     assert outcome.unused_share < 0.1
 
 
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "for rows in units: read_unit(rows)",
+        "for rows in [rows.tolist() for rows in globals().pop('units')]: read_unit(rows)",
+        "for unit in [{'id': 1, 'rows': rows} for rows in globals().pop('units')]: read_unit(unit['rows'])",
+        "with ProcessPoolExecutor(1) as pool: list(pool.map(read_unit, globals().pop('units')))",
+    ],
+)
+def test_inner_sequences_that_exist_in_advance_cost_no_miss(loop):
+    outcome = run_loop(
+        "from concurrent.futures import ProcessPoolExecutor\n"
+        "units = [draw_rows(10 if index % 4 < 3 else 3) for index in range(80)]\n"
+        "def read_unit(rows):\n    for row in rows: read(770 * row)\n" + loop
+    )
+    assert outcome.miss_count <= 40
+    assert outcome.unused_share < 0.1
+
+
 def test_restart_is_found_at_the_short_read_that_fills_a_buffer():
     outcome = run_loop("""
         for _ in range(30):

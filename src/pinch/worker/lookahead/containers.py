@@ -5,13 +5,13 @@ search for raw arrays, and ignores what has been freed.
 """
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
 from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, find_pointers
-from pinch.worker.lookahead.objects import OB_ITEM, Kind, get_object_type, get_type, iterate_fields
+from pinch.worker.lookahead.objects import OB_ITEM, OB_TYPE, Kind, get_object_type, get_type, iterate_fields
 from pinch.worker.lookahead.raw_arrays import MIN_POSITION, VALUE_RANGES, mark_plausible_values
 from pinch.worker.lookahead.sequences import BATCH_COST, POINTER, Content, Encoding, Run, Sequence
 
@@ -27,15 +27,23 @@ DK_LOG2_SIZE, DK_NENTRIES, DK_INDICES = 8, 24, 32  # Byte offsets in PyDictKeysO
 DESCRIPTOR_CODES = 24  # The offset in PyArray_Descr of its kind, type and byte order characters.
 INTEGER_CODES, FLOAT_CODES = "hHiIlLqQ", "fd"
 
+IterateColumns = Callable[[Sequence], Iterator[Sequence]]
 
-def iterate_containers(memory: ProcessMemory, segment: range) -> Iterator[Sequence]:
+
+def iterate_containers(
+    memory: ProcessMemory,
+    segment: range,
+    iterate_columns: IterateColumns | None = None,
+    min_length: int = MIN_LENGTH,
+) -> Iterator[Sequence]:
+    """`iterate_columns` chooses the fields of a list's or a tuple's items. By default, numbers and names."""
     words = read_segment(memory, segment)
-    starts = find_headers(words, MIN_LENGTH)
+    starts = find_headers(words, min_length)
     third, fourth, fifth, sixth = (words[starts + offset] for offset in range(2, 6))
     is_array = (sixth - fifth == WORD_BYTES * fourth) & (fourth >= 1) & (fourth <= 2)
     for start in starts[is_array].tolist():
         yield from iterate_array_columns(
-            memory, segment.start + start * WORD_BYTES, words[start:][:HEADER_WORD_COUNT].tolist()
+            memory, segment.start + start * WORD_BYTES, words[start:][:HEADER_WORD_COUNT].tolist(), min_length
         )
     is_list = (fifth >= third) & (fifth >> 32 == 0)
     starts = starts[(third >> 32 == 0) & find_pointers(fourth) & (is_list | (third >= MIN_TUPLE_LENGTH))]
@@ -46,10 +54,12 @@ def iterate_containers(memory: ProcessMemory, segment: range) -> Iterator[Sequen
             if object_type.kind is Kind.TUPLE:
                 storage = address + object_type.offsets.start
             sequence = Sequence(memory, storage, WORD_BYTES, Encoding(POINTER), range(length), address)
-            yield from iterate_object_columns(sequence)
+            yield from (iterate_columns or iterate_object_columns)(sequence)
 
 
-def iterate_dictionaries(memory: ProcessMemory, segment: range) -> Iterator[Sequence]:
+def iterate_dictionaries(
+    memory: ProcessMemory, segment: range, iterate_columns: IterateColumns | None = None
+) -> Iterator[Sequence]:
     """Yield the keys and the values of each large dictionary, in the order of insertion."""
     words = read_segment(memory, segment)
     starts = find_headers(words, MIN_TUPLE_LENGTH)
@@ -67,7 +77,7 @@ def iterate_dictionaries(memory: ProcessMemory, segment: range) -> Iterator[Sequ
             )
             for address in (entries + stride - 2 * WORD_BYTES, entries + stride - WORD_BYTES):
                 owner_address = segment.start + start * WORD_BYTES
-                yield from iterate_object_columns(
+                yield from (iterate_columns or iterate_object_columns)(
                     Sequence(memory, address, stride, Encoding(POINTER), range(length), owner_address)
                 )
 
@@ -84,7 +94,9 @@ def find_headers(words: Array, min_length: int) -> Array:
     return headers
 
 
-def iterate_array_columns(memory: ProcessMemory, address: int, header: list[int]) -> Iterator[Sequence]:
+def iterate_array_columns(
+    memory: ProcessMemory, address: int, header: list[int], min_length: int
+) -> Iterator[Sequence]:
     _, _, data, rank, dimensions, strides, _, descriptor = header
     axes = [
         (
@@ -103,7 +115,7 @@ def iterate_array_columns(memory: ProcessMemory, address: int, header: list[int]
         if axes[0][1] == axes[1][0] * axes[1][1] and code not in FLOAT_CODES:  # Its rows may be batches.
             columns.append((data, axes[0][0] * axes[1][0], axes[1][1]))
     for start, length, stride in columns:
-        if length < MIN_LENGTH or not 0 < abs(stride) <= MAX_ITEM_BYTES:
+        if length < min_length or not 0 < abs(stride) <= MAX_ITEM_BYTES:
             continue
         sequence = Sequence(memory, start, stride, Encoding(POINTER), range(length), address)
         if code in INTEGER_CODES + FLOAT_CODES:
@@ -136,6 +148,15 @@ def iterate_record_columns(records: Sequence) -> Iterator[Sequence]:
                 np.ndarray(len(sample), dtype, sample.data, offset, sample.itemsize)
             ).all():
                 yield records._replace(address=records.address + offset, encoding=Encoding(dtype))
+
+
+def iterate_object_fields(type_address: int, pointers: Sequence) -> Iterator[Sequence]:
+    """Yield each field of the items that points to an object of the type at `type_address`."""
+    # An executor deletes its tasks from the front.
+    samples = [pointers.memory.load_word(pointers.get_address(index)) for index in pointers.bounds[-3:]]
+    for field, address in iterate_fields(pointers.memory, samples, leaf_type=type_address):
+        if pointers.memory.load_word(address + OB_TYPE) == type_address:
+            yield pointers._replace(encoding=Encoding(POINTER, Content.VALUE, field))
 
 
 def iterate_object_columns(pointers: Sequence) -> Iterator[Sequence]:

@@ -71,6 +71,15 @@ class Cursor:
         return self.is_ordered and self._is_loaded and self._get_span().stop + 1 >= self._indexes.stop
 
     @property
+    def is_pending(self) -> bool:
+        """Whether no reader has begun its sequence. Its only pair is then a step of an earlier one."""
+        return self.pairs[-1][0] < self.columns[0].sequence.bounds.start
+
+    @property
+    def remaining_count(self) -> int:
+        return self.columns[0].sequence.bounds.stop - self._get_span().stop
+
+    @property
     def error(self) -> float:
         return self.columns[0].axis_map.error
 
@@ -121,9 +130,9 @@ class Cursor:
             for index, step in self.pairs:
                 if step not in known_steps and index in self._indexes:
                     self._add_sample(row, index, step)
-        self._fit_maps(refits=count < MAX_REFIT_INTERVAL)
+        self._fit_maps(refits=count < MAX_REFIT_INTERVAL and not self.is_pending)
         own_streams = set(self._positions)
-        for step in self.history.list_steps(BACKWARD_COUNT):
+        for step in self.history.list_steps(0 if self.is_pending else BACKWARD_COUNT):
             if step.stream not in own_streams and not step.is_explained and self.follow_step(step):
                 self.other_steps.append(step)
         self._is_outdated = True
@@ -162,6 +171,8 @@ class Cursor:
         return self._add_pair(best_index, step)
 
     def _add_pair(self, index: int, step: Step) -> bool:
+        if self.is_pending:
+            self.pairs, self._positions = [], {}
         if index not in self._read_indexes:
             for row in range(len(self.columns)):
                 self._add_sample(row, index, step)
@@ -198,7 +209,11 @@ class Cursor:
             self._read_more_values(span.stop + horizon)
             self._predict_bounds()
         start = span.start if self._is_outdated else max(self._forecast_indexes.stop, span.start)
-        if self._is_outdated and self.last_step.is_missed and self.pairs[-1][0] == start - 1:
+        if (
+            self._is_outdated
+            and self.last_step.is_missed
+            and self.pairs[-1][0] == start - 1 >= self._indexes.start
+        ):
             start -= 1  # Its reader is waiting for the first part of the step, and needs the rest next.
         stop = min(span.stop + horizon, self._indexes.stop)
         if start >= stop or start > span.stop + horizon // 2 or not self.is_useful:

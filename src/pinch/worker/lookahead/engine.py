@@ -17,6 +17,7 @@ from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.files import PageSource
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
 from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
+from pinch.worker.lookahead.nesting import search_outer_loop
 from pinch.worker.lookahead.processes import RunProcesses
 from pinch.worker.lookahead.refinement import (
     MIN_TABLE_TEST_COUNT,
@@ -287,25 +288,40 @@ class Lookahead:
 
     def _start_refinement(self, track: Track) -> None:
         """More steps tell sequences apart better, so attempts are repeated, at growing intervals."""
-        cursor, step_count = track.cursors[-1], track.history.step_count
-        is_due = cursor.step_count >= MIN_TABLE_TEST_COUNT and step_count >= track.next_refinement_count
+        if self._refinement is None and track.found_count >= track.next_outer_search_count:
+            track.next_outer_search_count = 3 * track.found_count
+            self._refinement = self._find_outer_loop(track)
+        cursor, step_count = track.newest_cursor, track.history.step_count
+        is_due = (
+            cursor is not None
+            and cursor.step_count >= MIN_TABLE_TEST_COUNT
+            and step_count >= track.next_refinement_count
+        )
         if is_due and self._refinement is None:
             track.next_refinement_count = step_count + track.refinement_interval
             track.refinement_interval *= 3
-            if needs_refinement(cursor):
+            if cursor and needs_refinement(cursor):
                 self._refinement = self._refine_cursors(track, cursor)
+
+    def _find_outer_loop(self, track: Track) -> Iterator[None]:
+        for outer_loop in search_outer_loop(track.found_sequences):
+            if outer_loop is not None:
+                track.set_outer_loop(outer_loop)
+                self._changed_tracks[track] = None
+            yield None
 
     def _refine_cursors(self, track: Track, cursor: Cursor) -> Iterator[None]:
         """The track's newest cursor may change meanwhile, since the loop may restart."""
         memory = cursor.columns[0].sequence.memory
         add_siblings(cursor)
         for source in itertools.chain(self._list_file_tables(cursor), iterate_all_containers(memory)):
-            if not (track.cursors and (source is None or needs_refinement(track.cursors[-1]))):
+            newest = track.newest_cursor
+            if not (newest and (source is None or needs_refinement(newest))):
                 return
             if isinstance(source, Sequence):
-                add_container(track.cursors[-1], source)
+                add_container(newest, source)
             elif source is not None:
-                add_table(track.cursors[-1], source)
+                add_table(newest, source)
             self._changed_tracks[track] = None
             yield None
 

@@ -29,6 +29,7 @@ MAX_BLOCK_BYTES = 320  # Of the part of a dictionary's or a list's storage that 
 MAX_TEXT_BYTES = 512
 MAX_INTEGER = 1 << 45
 MAX_FIELD_DEPTH = 2
+MAX_TASK_DEPTH = 4  # An executor's `map` wraps each argument in an instance and three tuples.
 MAX_PART_COUNT = 4
 
 Field = tuple[int, ...]  # The byte offsets of the pointers that lead from an object to one of its parts.
@@ -157,10 +158,18 @@ def is_string(memory: ProcessMemory, address: int) -> bool:
     return object_type is not None and object_type.kind is Kind.STR
 
 
-def iterate_fields(memory: ProcessMemory, samples: list[int], depth: int = 0) -> Iterator[tuple[Field, int]]:
-    """Yield each number, string or path that all objects at `samples` have, and its address in the first."""
+def iterate_fields(
+    memory: ProcessMemory, samples: list[int], depth: int = 0, leaf_type: int | None = None
+) -> Iterator[tuple[Field, int]]:
+    """Yield each number, string or path that all objects at `samples` have, and its address in the first.
+
+    Objects whose type is at `leaf_type` are yielded too.
+    """
     object_type = get_object_type(memory, samples[0])
     if any(get_object_type(memory, sample) != object_type for sample in samples[1:]):
+        return
+    if memory.load_word(samples[0] + OB_TYPE) == leaf_type:
+        yield (), samples[0]
         return
     is_inner_list = depth > 0 and object_type is not None and object_type.kind is Kind.LIST
     if is_inner_list and is_string(memory, memory.load_word(memory.load_word(samples[0] + OB_ITEM))):
@@ -171,7 +180,7 @@ def iterate_fields(memory: ProcessMemory, samples: list[int], depth: int = 0) ->
     elif object_type.kind in (*NUMBER_KINDS, Kind.STR):
         yield (), samples[0]
         return
-    elif depth < 2 * MAX_FIELD_DEPTH:
+    elif depth < 2 * (MAX_TASK_DEPTH if leaf_type else MAX_FIELD_DEPTH):
         offsets = object_type.offsets
         if object_type.kind is Kind.TUPLE:
             offsets = offsets[: memory.load_word(samples[0] + OB_SIZE)]
@@ -186,5 +195,6 @@ def iterate_fields(memory: ProcessMemory, samples: list[int], depth: int = 0) ->
         is_storage = get_object_type(memory, parts[0]) is None
         if is_storage and (object_type is None or offset in (-2 * WORD_BYTES, -WORD_BYTES)):
             continue  # The garbage collector's links lead to unrelated objects.
-        for field, address in iterate_fields(memory, parts, depth + 2 - is_storage - (object_type is None)):
+        part_depth = depth + 2 - is_storage - (object_type is None)
+        for field, address in iterate_fields(memory, parts, part_depth, leaf_type):
             yield (offset, *field), address

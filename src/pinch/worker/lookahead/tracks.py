@@ -1,6 +1,7 @@
 """The state of lookahead in one space: its steps and its cursors."""
 
 import itertools
+from collections import deque
 from collections.abc import Iterator
 
 from pinch.policy.inference.protocol import Forecast
@@ -13,16 +14,20 @@ from pinch.worker.lookahead.candidates import (
     match_names,
     match_pattern,
 )
-from pinch.worker.lookahead.cursor import Cursor
+from pinch.worker.lookahead.cursor import Column, Cursor
 from pinch.worker.lookahead.matching import Pattern, create_patterns
+from pinch.worker.lookahead.nesting import OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
-from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
+from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Sequence
 from pinch.worker.lookahead.steps import Step, StepHistory, Visit
 
 MAX_CURSOR_COUNT = 64
 MAX_AXIS_COUNT = 2  # That are searched. The others are found beside them.
 TIGHT_PATTERN_COUNT = 2
 MAX_MISS_AGE = 16  # In steps. After that, other predictors are doing well without a cursor.
+LEAD_STEP_COUNT = 48  # How far before the end of an inner sequence the next one is forecast.
+MIN_FOUND_COUNT = 3  # Restarts before an outer loop is sought.
+MAX_PENDING_COUNT = 3  # Besides one for each reader.
 
 
 class Track:
@@ -33,8 +38,19 @@ class Track:
         self.miss: Step | None = None  # The last step that waited, if no cursor has explained it.
         self.next_refinement_count = 0  # In steps.
         self.refinement_interval = MAX_MISS_AGE // 2
+        self.outer_loop: OuterLoop | None = None
+        self.found_sequences: deque[Sequence] = deque(
+            maxlen=MIN_FOUND_COUNT
+        )  # The last outside `outer_loop`.
+        self.found_count = 0
+        self.next_outer_search_count = MIN_FOUND_COUNT  # In found sequences.
+        self._pending_indexes: dict[Cursor, int] = {}  # In the outer loop.
         self._retired_ids: list[int] = []
         self._patterns: list[Pattern] | None = None
+
+    @property
+    def newest_cursor(self) -> Cursor | None:
+        return next((cursor for cursor in reversed(self.cursors) if not cursor.is_pending), None)
 
     @property
     def needs_cursor(self) -> bool:
@@ -62,9 +78,15 @@ class Track:
         if step is None:
             return
         self._patterns = None
-        for cursor in sorted(self.cursors, key=lambda other: other.last_step.stream != step.stream):
+        own = [
+            other for other in self.cursors if other.last_step.stream == step.stream and not other.is_pending
+        ]
+        for cursor in dict.fromkeys([*own, *self._pending_indexes, *self.cursors]):
             if cursor.follow_step(step):
                 step.is_explained = cursor.is_useful
+                if cursor in self._pending_indexes and not cursor.is_pending:
+                    self._note_start(self._pending_indexes.pop(cursor))
+                    self._take_streams(cursor)
                 break
         if step.is_missed and not step.is_explained:
             self.miss = step
@@ -72,9 +94,10 @@ class Track:
     def iterate_forecasts(self) -> Iterator[Forecast]:
         for cursor in filter(Cursor.is_abandoned, self.cursors.copy()):
             self._retire_cursor(cursor)
+        self._add_pending_cursors()
         for cursor in self.cursors:
             if forecast := cursor.create_forecast():
-                self.previous = cursor
+                self.previous = self.previous if cursor.is_pending else cursor
                 forecast.replaced_ids.extend(self._retired_ids)
                 self._retired_ids.clear()
                 yield forecast
@@ -105,18 +128,63 @@ class Track:
         if cursor.is_ordered:
             add_siblings(cursor, previous.file_keys if previous else None)
         steps = {step for _, step in candidate.pairs[-NAME_COUNT:]}
-        rivals = [other for other in self.cursors if other.last_step in steps]
+        rivals = [other for other in self.cursors if other.last_step in steps and not other.is_pending]
         if not cursor.is_useful and any(2 * cursor.error >= other.error for other in rivals):
             return None
-        for other in self.cursors.copy():
-            if len(self.cursors) >= MAX_CURSOR_COUNT or not other.yield_streams(cursor):
-                self._retire_cursor(other)
+        self._take_streams(cursor)
         self.cursors.append(cursor)
         if cursor.is_useful:
             self.previous = cursor
             for step in [*(step for _, step in candidate.pairs), *cursor.other_steps]:
                 step.is_explained = True
+            self._add_found_sequence(column.sequence)
         return cursor
+
+    def set_outer_loop(self, outer_loop: OuterLoop) -> None:
+        for cursor in list(self._pending_indexes):
+            self._retire_cursor(cursor)
+        self.outer_loop, self.found_count, self.next_outer_search_count = outer_loop, 0, MIN_FOUND_COUNT
+
+    def _take_streams(self, cursor: Cursor) -> None:
+        for other in self.cursors.copy():
+            if other is not cursor and (
+                len(self.cursors) >= MAX_CURSOR_COUNT or not (other.is_pending or other.yield_streams(cursor))
+            ):
+                self._retire_cursor(other)
+
+    def _add_found_sequence(self, sequence: Sequence) -> None:
+        if self.outer_loop and (index := self.outer_loop.find_index(sequence)) is not None:
+            self._note_start(index)
+        elif sequence.owner_address not in (0, *(other.owner_address for other in self.found_sequences)):
+            self.found_sequences.append(sequence)
+            self.found_count += 1
+
+    def _note_start(self, index: int) -> None:
+        """Each other reader may still be about to begin one earlier sequence."""
+        assert self.outer_loop is not None
+        self.outer_loop.note_start(index)
+        for cursor, other_index in list(self._pending_indexes.items()):
+            if other_index == index or other_index <= index - len(self.history.list_streams()):
+                self._retire_cursor(cursor)
+
+    def _add_pending_cursors(self) -> None:
+        """Forecast the outer loop's next sequences, so that each reader has LEAD_STEP_COUNT steps ahead."""
+        active = [cursor for cursor in self.cursors if not cursor.is_pending and cursor.is_useful]
+        if not (self.outer_loop and active and active[-1].is_ordered and not active[-1].file_keys):
+            return
+        model, (sequence, axis_map, read_values) = active[-1], active[-1].columns[0]
+        shortfalls = [max(LEAD_STEP_COUNT - cursor.remaining_count, 0) for cursor in active]
+        while len(self._pending_indexes) < MAX_PENDING_COUNT + len(active):
+            counts = [min(cursor.remaining_count, LEAD_STEP_COUNT) for cursor in self._pending_indexes]
+            if sum(counts) >= sum(shortfalls) and len(counts) >= sum(map(bool, shortfalls)):
+                return
+            if (item := self.outer_loop.take_sequence(sequence)) is None:
+                return
+            column = Column(item[1], axis_map, read_values)
+            cursor = Cursor(self.history, column, [(-1, model.last_step)], model.step_bits, is_ordered=True)
+            cursor.start_following()
+            self.cursors.append(cursor)
+            self._pending_indexes[cursor] = item[0]
 
     def _explains_miss(self, candidate: Candidate) -> bool:
         """Otherwise it is the sequence of a loop that has ended."""
@@ -125,6 +193,7 @@ class Track:
 
     def _retire_cursor(self, cursor: Cursor) -> None:
         self.cursors.remove(cursor)
+        self._pending_indexes.pop(cursor, None)
         self._retired_ids.append(cursor.forecast_id)
 
     def _list_orders(self) -> list[list[Step]]:
