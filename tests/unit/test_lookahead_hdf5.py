@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from pinch.policy.inference.engine import Engine
-from pinch.policy.inference.source import Read
+from pinch.policy.inference.source import BLOCK_BYTES, Read
 from tests.support.index_simulation import DirectorySource
 from tests.support.lookahead import run_loop
 
@@ -57,6 +57,20 @@ def test_loop_over_members_is_forecast(tmp_path, write_member, loop):
     outcome = run_loop(source + loop, sizes, Engine(DirectorySource(tmp_path), ()).add_reads)
     assert outcome.miss_count - listing.miss_count <= 30
     assert outcome.unused_share < 0.1
+
+
+def test_headers_of_forecast_members_are_read_in_whole_blocks(tmp_path):
+    with h5py.File(tmp_path / "trials.h5", "w") as file:
+        for index in range(100):
+            write_groups(file, index, np.zeros(50_000, "u1"))
+        header_offset = h5py.h5o.get_info(file["trial_0"].id).addr
+    size, source = (tmp_path / "trials.h5").stat().st_size, DirectorySource(tmp_path)
+    engine = Engine(source, ())
+    engine.add_reads([Read("trials.h5", size, 0, size, 0, False)])
+    [(_, (target, _))] = engine.add_reads([Read("trials.h5", size, header_offset, 512, 0, False)])
+    source.read_extents.clear()
+    assert len(list(target.map_cells([(40,), (70,)]))) == 2
+    assert {(offset % BLOCK_BYTES, length) for _, offset, length in source.read_extents} == {(0, BLOCK_BYTES)}
 
 
 def test_large_dataset_in_a_large_group_is_a_target(tmp_path):

@@ -1,5 +1,6 @@
 """The file object through which h5py reads a file of the version."""
 
+import functools
 import io
 import os
 from collections import deque
@@ -11,6 +12,7 @@ CHUNK_TREE_SIGNATURE = b"TREE\1"
 TREE_HEADER_BYTES = 24
 MAX_CHILD_COUNT = 64
 RECENT_EXTENT_COUNT = 32
+CACHED_BLOCK_COUNT = 8
 # h5py reports a failed read or a malformed structure as any of these.
 PARSE_ERRORS = (OSError, KeyError, RuntimeError, ValueError, TypeError)
 
@@ -29,6 +31,9 @@ class SourceFile(io.RawIOBase):
         self._path = path
         self._size = size
         self._position = 0
+        self._read_block = functools.lru_cache(CACHED_BLOCK_COUNT)(
+            lambda block: source.read(path, block * BLOCK_BYTES, BLOCK_BYTES)
+        )
         self._nodes: dict[Extent, bytes] = {}  # The unread children of the last inner node.
 
     @property
@@ -45,7 +50,7 @@ class SourceFile(io.RawIOBase):
             self.refused_block = block
             raise UnreadableError(f"the analysis has not read offset {self._position} of {self._path}")
         data = self._nodes.pop((self._path, self._position, len(buffer)), None)
-        data = data or self._source.read(self._path, self._position, len(buffer))
+        data = data or self._read_range(self._position, len(buffer))
         if self.tree_rank and data.startswith(CHUNK_TREE_SIGNATURE) and data[5]:
             # The library would read the children of an inner node with one round trip each.
             children = self.get_children(data, 8 * (self.tree_rank + 3))
@@ -54,6 +59,13 @@ class SourceFile(io.RawIOBase):
         self.recent_extents.append((self._path, self._position, len(data)))
         self._position += len(data)
         return len(data)
+
+    def _read_range(self, offset: int, length: int) -> bytes:
+        """A value in the analysis's memory chose the requested blocks, and a byte offset would tell it."""
+        if not self.requested_blocks:
+            return self._source.read(self._path, offset, length)
+        blocks = range(offset // BLOCK_BYTES, -(-(offset + length) // BLOCK_BYTES))
+        return b"".join(map(self._read_block, blocks))[offset % BLOCK_BYTES :][:length]
 
     def get_children(self, node: bytes, entry_bytes: int) -> list[Extent]:
         ends = range(TREE_HEADER_BYTES + entry_bytes, len(node) + 1, entry_bytes)
