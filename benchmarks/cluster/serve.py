@@ -20,7 +20,7 @@ from pinch.common.config import ClientConfig
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.tls import create_client_context, requires_tls
-from pinch.model.chunk_request import format_response_head
+from pinch.model.chunk_serving import format_response_head
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES, DIGEST_BYTES, hash_blocks
 
 CASES = ((1, 1), (1, 16), (8, 1), (8, 8), (64, 2))  # Blocks in a request, and pipelined requests.

@@ -23,9 +23,8 @@ from pinch.model.chunk_request import (
     Offer,
     RangeRequest,
     Redirect,
-    format_response_head,
-    parse_request_line,
 )
+from pinch.model.chunk_serving import format_response_head, parse_request_line
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.server.storage.hot_chunks import HOT_RUN_COUNT
 from tests.support.faults import wait_for_replica_errors

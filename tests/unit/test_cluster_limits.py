@@ -19,6 +19,7 @@ from pinch.common.transport.status import StaleEpochError
 from pinch.common.transport.tokens import Claims, TokenSigner, TokenVerifier, create_signing_key
 from pinch.model.balancing import update_placement
 from pinch.model.chunk_request import TICKET_LIFETIME_SECONDS, Offer, RangeRequest
+from pinch.model.chunk_serving import is_ticket_valid
 from pinch.model.digest import ChunkReference
 from pinch.model.membership import add_nodes
 from pinch.model.messages import ChunkDamage, Collection, Inventory, ReplicationStatus
@@ -73,10 +74,10 @@ def test_ticket_expires():
         RangeRequest("0" * 32, "1" * 64, 0, 1, 1, False),
     )
     ticket = offer.create_ticket(request, 1000).encode()
-    assert offer.is_ticket_valid(ticket, request, 1000 + TICKET_LIFETIME_SECONDS)
+    assert is_ticket_valid(offer, ticket, request, 1000 + TICKET_LIFETIME_SECONDS)
     for altered in (ticket, ticket.replace(b"_1000", b"_2000"), ticket.removesuffix(b"_1000"), ticket + b"x"):
-        assert not offer.is_ticket_valid(altered, request, 2000)
-    assert not offer.is_ticket_valid(ticket.removesuffix(b"_1000"), request, 1000)
+        assert not is_ticket_valid(offer, altered, request, 2000)
+    assert not is_ticket_valid(offer, ticket.removesuffix(b"_1000"), request, 1000)
 
 
 def test_nodes_that_have_never_run_do_not_stop_a_repair():

@@ -6,14 +6,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pinch.common.errors import UsageError
-from pinch.model.chunk_request import (
-    ACCEPTS_CACHES,
-    ACCEPTS_PEERS,
-    Holder,
-    Offer,
-    RangeRequest,
-    parse_request_line,
-)
+from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Offer, RangeRequest
+from pinch.model.chunk_serving import parse_request_line
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.server.storage import hot_chunks
 from pinch.server.storage.hot_chunks import HOT_RUN_COUNT, IDLE_SECONDS, HotChunks
@@ -109,7 +103,7 @@ def test_demand_reads_of_a_few_runs_are_never_redirected():
 
 def test_no_replica_and_no_dead_node_is_a_cache():
     cluster_map = ClusterMap(1, NODES[:4], OWNER_PAIR.pack(0, 1), {}, {2})
-    assert cluster_map.list_caches([0, 1, 2, 3, 3], bytes(32)) == [Holder(NODES[3].address)]
+    assert cluster_map.list_caches([0, 1, 2, 3, 3], bytes(32)) == [NODES[3]]
 
 
 def test_memory_is_bounded(monkeypatch):

@@ -1,10 +1,6 @@
 """The request for a range of blocks, and the redirect that may answer it. See `protocol` for the endpoint."""
 
-import hmac
 import ipaddress
-import re
-from functools import lru_cache
-from http import HTTPStatus
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -25,12 +21,6 @@ OFFER_HEADER = "pinch-offer"
 ACCEPTS_PEERS = 1
 ACCEPTS_CACHES = 2
 IS_REDIRECTED = 4
-
-_REQUEST_LINE = re.compile(
-    rb"GET /v1/chunks/([0-9a-f]{32})/([0-9a-f]{64})\?first=(\d{1,2})&count=(\d{1,2})&epoch=(\d{1,18})"
-    rb"(&prefetch=1)?(?:&share=(\d)&hold=(\d{1,6}))?(?:&replica=(\d{1,2}))?"
-    rb"(?:&size=(\d{1,7}))? HTTP/1\.1\r\n"
-)
 
 
 class RangeRequest(NamedTuple):
@@ -68,35 +58,6 @@ class RangeRequest(NamedTuple):
         )
 
 
-def parse_request_line(data: bytes | bytearray) -> tuple[RangeRequest, int] | None:
-    """Return the request at the start of `data` and the offset of its headers, if it is in canonical form."""
-    if not (match := _REQUEST_LINE.match(data)):
-        return None
-    dataset_id, digest_hex, first, count, epoch, prefetch, sharing, hold, replica, size = match.groups(b"")
-    request = RangeRequest(
-        dataset_id.decode(),
-        digest_hex.decode(),
-        int(first),
-        int(count),
-        int(epoch),
-        bool(prefetch),
-        int(sharing or 0),
-        int(hold or 0),
-        int(replica) if replica else None,
-        int(size or 0),
-    )
-    return request, match.end()
-
-
-@lru_cache(maxsize=256)
-def format_response_head(status: int, length: int) -> bytes:
-    return b"HTTP/1.1 %d %b\r\nContent-Length: %d\r\n\r\n" % (
-        status,
-        HTTPStatus(status).phrase.encode(),
-        length,
-    )
-
-
 class Offer(msgspec.Struct, frozen=True, array_like=True):
     """A worker's peer server. Only storage nodes see it, as JSON in OFFER_HEADER."""
 
@@ -120,15 +81,6 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
         """
         subject = f"{request.dataset_id}/{request.digest_hex}_{issued_at}"
         return f"{blake3(subject.encode(), key=self.ticket_key).hexdigest(16)}_{issued_at}"
-
-    def is_ticket_valid(self, ticket: bytes, request: RangeRequest, now: float) -> bool:
-        suffix = ticket.partition(b"_")[2]
-        return (
-            suffix.isdigit()
-            and len(suffix) < 19
-            and hmac.compare_digest(ticket, self.create_ticket(request, int(suffix)).encode())
-            and abs(now - int(suffix)) <= TICKET_LIFETIME_SECONDS
-        )
 
 
 class Holder(msgspec.Struct, frozen=True, array_like=True):

@@ -4,8 +4,6 @@ import struct
 
 import msgspec
 
-from pinch.model.chunk_request import Holder
-
 OWNER_PAIR = struct.Struct("<HH")
 
 
@@ -29,11 +27,11 @@ class ClusterMap(msgspec.Struct):
         )
         return [self.nodes[index] for index in indexes]
 
-    def list_caches(self, indexes: list[int], digest: bytes) -> list[Holder]:
+    def list_caches(self, indexes: list[int], digest: bytes) -> list[StorageNode]:
         """Return the nodes at `indexes`, except those that are dead or replicas of the chunk."""
         replicas = self.get_read_nodes(digest)
         nodes = (self.nodes[index] for index in dict.fromkeys(indexes) if index not in self.dead_indexes)
-        return [Holder(node.address) for node in nodes if node not in replicas]
+        return [node for node in nodes if node not in replicas]
 
 
 def get_group_index(digest: bytes, group_count: int) -> int:

@@ -127,5 +127,5 @@ class HotChunks:
             random.Random(f"{request.digest_hex}/{turn}").randrange(len(cluster_map.nodes))
             for turn in range(cache_index, cache_index + MAX_HOLDER_COUNT)
         ]
-        holders = cluster_map.list_caches(indexes, bytes.fromhex(request.digest_hex))
-        return Redirect(holders) if holders else None
+        nodes = cluster_map.list_caches(indexes, bytes.fromhex(request.digest_hex))
+        return Redirect([Holder(node.address) for node in nodes]) if nodes else None

@@ -17,13 +17,8 @@ from pinch.common.errors import PinchError
 from pinch.common.system.linux import TCP_NOTSENT_LOWAT
 from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
-from pinch.model.chunk_request import (
-    ACCEPTS_CACHES,
-    ACCEPTS_PEERS,
-    REDIRECT_STATUS,
-    RangeRequest,
-    format_response_head,
-)
+from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, REDIRECT_STATUS, RangeRequest
+from pinch.model.chunk_serving import format_response_head
 from pinch.server.storage.reader import BlockRange, ChunkReader, FileIO
 from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.request_queue import QueuedRequest, RequestQueue, Response

@@ -9,7 +9,8 @@ from functools import lru_cache
 
 import msgspec
 
-from pinch.model.chunk_request import OFFER_HEADER, Offer, RangeRequest, parse_request_line
+from pinch.model.chunk_request import OFFER_HEADER, Offer, RangeRequest
+from pinch.model.chunk_serving import parse_request_line
 from pinch.model.digest import Buffer
 
 MAX_HEAD_BYTES = 16 << 10

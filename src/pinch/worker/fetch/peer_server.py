@@ -18,14 +18,8 @@ from pinch.common.transport.connection import MAX_HEAD_BYTES, TLS_RECORD_BYTES
 from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.sockets import call_when_ready
 from pinch.common.transport.tls import create_server_context_from_pem
-from pinch.model.chunk_request import (
-    MAX_PEER_REQUEST_BLOCKS,
-    TOO_EARLY_STATUS,
-    Offer,
-    Redirect,
-    format_response_head,
-    parse_request_line,
-)
+from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS, TOO_EARLY_STATUS, Offer, Redirect
+from pinch.model.chunk_serving import format_response_head, is_ticket_valid, parse_request_line
 from pinch.worker.fetch.shared_blocks import SharedBlocks, copy_blocks
 
 MAX_CONNECTION_COUNT = 64
@@ -97,7 +91,7 @@ class PeerServer:
             request
             and ticket
             and 1 <= request.block_count <= MAX_PEER_REQUEST_BLOCKS
-            and self.offer.is_ticket_valid(bytes(ticket[1]), request, time.time())
+            and is_ticket_valid(self.offer, bytes(ticket[1]), request, time.time())
         ):
             await send_response(connection, 403, [])
             raise PermissionError("the request is malformed, or its ticket is not valid")
