@@ -1,4 +1,7 @@
-"""Forks a private agent. `pinch run` does that before it imports click (journal/launch.md)."""
+"""Forks a private agent. `pinch run` does that before it imports click (journal/launch.md).
+
+The fork follows the imports that both processes need, such as the messages, so that they share those.
+"""
 
 import contextlib
 import functools
@@ -7,6 +10,7 @@ from pinch.common.config import ClientConfig, load_client_config
 from pinch.common.errors import PinchError
 from pinch.common.system.child import Child
 from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.worker.agent.process import run_private_agent
 from pinch.worker.shared_agent.address import connect_to_shared_agent
 
 spare_agents: list[Child] = []
@@ -24,10 +28,4 @@ def fork_spare_agent() -> None:
 
 
 def fork_agent(config: ClientConfig) -> Child:
-    def main(owner_descriptor: int) -> None:
-        early_connection = EarlyConnection(config)
-        from pinch.worker.agent.process import run_private_agent
-
-        run_private_agent(owner_descriptor, early_connection)
-
-    return Child(main)
+    return Child(lambda owner_descriptor: run_private_agent(owner_descriptor, EarlyConnection(config)))
