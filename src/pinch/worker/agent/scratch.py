@@ -8,7 +8,6 @@ import io
 import mmap
 import os
 import struct
-import tempfile
 from pathlib import Path
 
 from pinch.common.errors import AdmissionError
@@ -138,10 +137,20 @@ async def resolve_budget_with_timeout(budget_bytes: int | None) -> Budget:
     return fitted_budget
 
 
+def create_unnamed_file(directory: Path) -> io.FileIO:
+    """Importing tempfile would delay every run's start, since it loads three compression libraries."""
+    try:
+        return io.FileIO(os.open(directory, os.O_TMPFILE | os.O_RDWR | os.O_EXCL, 0o600), "r+")
+    except OSError:  # NFS has no O_TMPFILE.
+        import tempfile
+
+        return tempfile.TemporaryFile(dir=directory, buffering=0)
+
+
 def get_free_disk_bytes(directory: Path) -> int:
     """Return 0 if the directory is not writable, is in memory or is in a mount of a dataset."""
     try:
-        with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+        with create_unnamed_file(directory) as file:
             is_disk = not (is_in_memory(file.fileno(), directory) or is_in_dataset_mount(file.fileno()))
             return get_free_bytes(file.fileno()) if is_disk else 0
     except OSError:
@@ -174,6 +183,8 @@ def is_fuse_overlay_on_tmpfs(directory: Path) -> bool:
         status = os.stat(directory)
         if status.st_size and not status.st_size % TMPFS_ENTRY_BYTES and not status.st_blocks:
             # XFS and Btrfs can have such a size by chance, but there it grows by the name's length.
+            import tempfile
+
             with tempfile.TemporaryDirectory(dir=directory) as path:
                 initial_size = os.stat(path).st_size
                 Path(path, "a").touch()
@@ -207,7 +218,7 @@ class ScratchFile(BlockFile):
     def __init__(self, directory: Path, size: int, is_reserved: bool) -> None:
         try:
             directory.mkdir(parents=True, exist_ok=True)
-            self._file: io.FileIO = tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
+            self._file: io.FileIO = create_unnamed_file(directory)
             super().__init__(self._file.fileno(), 0 if is_reserved else size // 2)
             if (free_bytes := get_free_bytes(self.descriptor)) < size and is_reserved:
                 raise OSError(0, f"only {format_size(free_bytes)} are free")
