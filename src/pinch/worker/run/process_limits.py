@@ -11,7 +11,7 @@ from pinch.worker.mount.namespace import find_error_in_fork
 MIN_MEMORY_BYTES = 48 << 20
 MIN_ADDRESS_SPACE_BYTES = 80 << 20
 MIN_DESCRIPTOR_COUNT = 64
-MIN_FREE_TASK_COUNT = 8
+MIN_FREE_TASK_COUNT = 10
 
 
 def check_process_limits() -> None:
