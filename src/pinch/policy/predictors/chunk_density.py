@@ -36,6 +36,7 @@ MAX_RANDOM_LOCALITY = 0.45
 MAX_AMPLIFICATION = 512  # The bytes that may be fetched to avoid a random miss, for each byte that it reads.
 IDLE_LINK_DISCOUNT = 8
 MIN_RETENTION_READ_COUNT = 64  # Among fewer reads, one coincidence decides the probability of a revisit.
+MAX_RETENTION_DISCOUNT = 4  # On a quiet cluster, such a coincidence costs only idle link time.
 MIN_HIT_RATIO = 0.04
 IDLE_INTERVAL_COUNT = 5  # A file or a chunk has been left after this many mean intervals without a read.
 
@@ -187,8 +188,9 @@ class ChunkDensityPredictor:
     def _is_retention_useful(self, value: float) -> bool:
         """Whether a chunk repays its blocks if as many reads follow as there have been."""
         probability = self._chunk_probability
+        discount = min(self._history.link.waste_discount, MAX_RETENTION_DISCOUNT)
         return (
-            self._read_count >= MIN_RETENTION_READ_COUNT
+            self._read_count * discount >= MIN_RETENTION_READ_COUNT
             and probability * self._read_count * value >= BLOCKS_PER_CHUNK
             and probability * self._history.max_retained_chunk_count >= MIN_HIT_RATIO
         )
