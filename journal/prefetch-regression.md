@@ -25,7 +25,7 @@ of the idioms' gain, and that of `train_decoder` (4.3 to 1.5).
 | `real`, seed 7741 | | 2.28 | | 84 | | 13.3 |
 | `layout`, on CPUs shared with tests | 2.89 | 2.50 | 32.6 | 19.1 | 2.82 | 2.45 |
 
-The goal of 1.3 is not reached. `unit_waveforms` is now three fifths of `real`'s stall, and its rerun did not improve (4.5 to 4.8). The worst run of `day` fell from 8.4 to 2.8.
+The goal of 1.3 is not reached. `unit_waveforms` is now two thirds of `real`'s stall, and its rerun did not improve (4.5 to 4.8). The worst run of `day` fell from 8.4 to 2.8.
 
 Against `--no-prefetch`, 11 runs were compared, and each was faster with prefetch: the first runs of `day` on `narrow` (1.68 against 5.38), and the three idioms without a sequence (2.76 against 6.47).
 `real`, `layout` and `lan` were not compared.
