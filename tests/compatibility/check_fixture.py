@@ -132,6 +132,8 @@ def check_backup(directory):
         run_pinch("metadata", "restore", directory / "metadata.backup", environment=environment)
         with Cluster(directory, 2, embedded_metadata=False) as cluster:
             cluster.wait_until_healthy()
+            # The replicas copy each version's only manifest page from the storage nodes in the background.
+            wait_until(lambda: count_replica_pages(cluster) == [len(trees)] * 3, "the manifest pages")
             listing = json.loads(cluster.run_pinch("versions", "--json").stdout)
             assert {item["version"]: item["tags"] for item in listing} == {
                 "study@1": ["paper"],
@@ -144,6 +146,11 @@ def check_backup(directory):
             check_tokens(cluster, "study@1/sub-1/raw.bin", trees["study@1"]["sub-1/raw.bin"][2])
     finally:
         stop_cluster(directory)
+
+
+def count_replica_pages(cluster):
+    directories = map(cluster.get_data_directory, cluster.metadata_names)
+    return [len(list(directory.glob("chunks/*/*/*"))) for directory in directories]
 
 
 def is_serving(config, node):
