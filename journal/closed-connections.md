@@ -13,7 +13,7 @@
 All were `RuntimeError("Connection closed.")` from aiohttp's `StreamReader`. aiohttp gives a request's body a `ConnectionError` only if the connection ends
 while its handler runs. A read that begins after an earlier disconnect raises the `RuntimeError`.
 
-**Wrong guesses.** A streamed response, and a write to a closed uvloop transport. Both raise `ConnectionError` or are ignored, and were handled.
+**Wrong guess.** A streamed response. It raises `ConnectionError`, which was handled.
 
 | Option | Verdict |
 |---|---|
@@ -22,3 +22,9 @@ while its handler runs. A read that begins after an earlier disconnect raises th
 | Filter aiohttp's logger, which already omits malformed requests | **Chosen.** Any other exception of a handler is still logged |
 
 **Test.** `tests/unit/test_closed_connections.py` disconnects at each of the first ten iterations of the event loop, for three kinds of handler.
+
+**A second cause, which is probably F496 itself.** The search above had ruled out a write to a closed uvloop transport, wrongly. A later full test run logged just that
+(`RuntimeError: ... the handler is closed`) when a replica's disk recovered, and the replica closed its listener to start again. `Listener.close` cancelled
+the tasks that were accepting connections. uvloop then closes such a transport without calling `connection_lost`, and its `is_closing` stays false, so aiohttp answered a request that had
+already arrived. The listener now lets those tasks finish and aborts their transports. A filter would have hidden the traceback, and left the protocol unaware of the end.
+`tests/unit/test_listener.py` closes the listener at each of the first eight iterations after a connection.

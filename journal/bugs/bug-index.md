@@ -113,7 +113,7 @@ These were found since 0.2.0, and have no file.
 
 | Was | Test |
 | --- | --- |
-| [F496](../closed-connections.md): a response to a closed connection logged a traceback | `unit/test_closed_connections` |
+| [F496](../closed-connections.md): a response to a closed connection logged a traceback | `unit/test_closed_connections`, `unit/test_listener` |
 | [One full disk](../full-disks.md) stopped publishes and repair, and the check passed | `faults/test_full_disks` |
 | An append waited for the repair of other datasets | `faults/test_append_faults::test_append_waits_only_for_the_repair_of_its_own_dataset` |
 | [A destination that is a URL](../url-arguments.md) became a local directory | `integration/test_url_destinations` |

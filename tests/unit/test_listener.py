@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import socket
 import weakref
 
 import pytest
@@ -60,3 +61,33 @@ def test_connections_end_with_the_listener_and_are_not_retained(tmp_path, uses_t
 
     with reserve_port(HOST) as reservation:
         uvloop.run(asyncio.wait_for(check_listener(reservation.getsockname()[1]), TIMEOUT_SECONDS))
+
+
+@pytest.mark.parametrize("iteration_count", range(8))
+def test_connection_that_is_being_accepted_ends_properly_with_the_listener(iteration_count):
+    """A protocol that is not told of the end would write its response to a closed transport."""
+    open_protocols = set()
+
+    class RecordingProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            open_protocols.add(self)
+
+        def connection_lost(self, error):
+            open_protocols.remove(self)
+
+    async def run_iterations(count):
+        for _ in range(count):
+            await asyncio.sleep(0)
+
+    async def check_listener(port):
+        listener = Listener(HOST, port, RecordingProtocol, None)
+        with socket.create_connection((HOST, port), TIMEOUT_SECONDS) as client:
+            await run_iterations(iteration_count)
+            listener.close()
+            await run_iterations(20)
+            assert not open_protocols
+            with contextlib.suppress(ConnectionError):
+                assert client.recv(1) == b""
+
+    with reserve_port(HOST) as reservation:
+        uvloop.run(check_listener(reservation.getsockname()[1]))

@@ -68,8 +68,6 @@ class Listener:
 
     def close(self) -> None:
         """End the connections too: a later request would find the event loop's executor shut down."""
-        for task in self._connection_tasks:
-            task.cancel()
         for transport in [*self._transports.values(), *self._tls_transports]:
             transport.abort()
         while self._sockets:
@@ -103,10 +101,13 @@ class Listener:
             task.add_done_callback(self._connection_tasks.remove)
 
     async def _start_plain_connection(self, connection: socket.socket) -> None:
+        """Do not cancel this: uvloop would close the transport without calling `connection_lost`."""
         protocol = self._create_protocol()
         with contextlib.suppress(OSError):  # The client has reset the connection.
             transport, _ = await self._loop.connect_accepted_socket(lambda: protocol, connection)
             self._transports[protocol] = transport
+            if not self._sockets:  # The listener has closed meanwhile.
+                transport.abort()
 
 
 def _is_closed_by_peer(connection: socket.socket) -> bool:
