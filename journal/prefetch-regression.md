@@ -101,3 +101,14 @@ It is decided once, at the admission, and knows nothing of the storage nodes' lo
   0.4 ms of CPU time in its thread, but 10 to 16 ms from submission to completion, of which 6 were outside the thread. Policy does not cure that.
 - `whiten_probe` once fell from 5.4 to 0.7, which looked like a gain of disk prefetch, and then like one from the trace of `detect_spikes`. It stalled 0.6 to 0.9 s in all four passes without an earlier run of
   `unit_waveforms`, and 4.2 to 6.2 s in all five with one, which reads the same file. That unrelated trace is the likely cause, also before these changes. It is open.
+
+## Untried, in order of expected gain
+
+1. The agent's CPU time. It is saturated in `unit_waveforms` (2/3 of `real`'s stall): misses are seen 20-50 ms late. It needs extents; Plan.extend is the largest Python cost.
+2. A cache that the kernel can reclaim (one mapped scratch file). It closes the memory gap above, and `cell_cutouts`' disk waits (a third of the day's remaining stall) go with the 26 MiB tier.
+3. Profile `whiten_probe` after `unit_waveforms`: an unrelated trace of the same file seems to cost 4 s.
+4. Random reads keep run-length scans alive with credit (`train_decoder`: 38 plans, hundreds of pinned blocks). Credit only matches that continue a retired entry.
+5. Prefetch that drops victims rather than wait for spills gained in `real`, but a unit test forbids it. Decide by the measured speed of the disk.
+6. Rent or buy for whole files, priced by `LinkEstimate.spare_blocks`. Renew `is_quiet` during a run, from the storage nodes' load.
+7. `unrequested` in the account includes blocks that only a scan without credit names. Count those as unpredicted.
+8. Hdf5Decoder._load_table never retries after one failed read.

@@ -111,3 +111,15 @@ The library suite's own runner is gone too: each workload is now a mix, with a 4
 - Outside `day`, the floor uses the distinct bytes, not Belady's. On `wan`, `real` would have a floor of 1 even if it fetched every byte that it reads.
 - At scale 0.125 the worker has 648 MiB for passes of 360 to 850 MB, so the page cache can serve more than at full size. The disk tier's share may differ there too.
 - `real` through Pinch at full size, cgroup v2 and a quiet machine were not measured.
+
+## The explicit contracts cost nothing measurable
+
+9fa215b against e18458f, which has the private mounts and no change to prediction. Three alternating runs each of `--short --seed 41` on a quiet 32-core machine over emulated
+`wan`, with the three suites at once on a third of the cores each. Total slowdowns:
+
+| | Day's mix | Idioms | Real worker |
+| --- | --- | --- | --- |
+| 9fa215b | 2.31, 2.45, 2.43 | 4.23, 4.16, 3.93 | 3.50, 3.51, 3.54 |
+| e18458f | 2.31, 2.28, 2.35 | 4.31, 4.63, 4.18 | 3.27, 3.61, 3.57 |
+
+The local runs take two thirds of their time on the busy machine above, so every slowdown is larger here. Figures from a busy machine flatter Pinch.

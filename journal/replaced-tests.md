@@ -1,0 +1,35 @@
+# Tests that the explicit contracts replaced
+
+A model that wrote none of the changes compared the tests with those of 9fa215b. It matched most deleted tests to their replacements by name.
+
+- It found one regression of the product: an append of an output directory kept files that its run had deleted (F357). The refusal is restored.
+- `PINCH_TIMEOUT_FACTOR` had loosened tests outside `tests/faults` that kill or pause nodes. The marker `node_fault` gives them the product's timeouts.
+- It restored 12 tests and tightened two. The early refusal of a run that cannot fit, which had been deleted, is restored with its tests.
+- With the protection removed from the source, the tests of 25 bugs failed. That was not confirmed for F188, F275, F278, F323 and F462.
+
+These tests stay weaker. A number is that of the contract that removes the behaviour: 1 to 6 are about runs, 8 to 11 about versions, 12 and 13 about results,
+17 about imports and 18 about exports.
+
+| Test or assertion | Rule |
+|---|---|
+| Outside readers of `{data}` get an error and 69, no longer bytes; readers of a failed run's `--mount-path` get errors (K9) | 3, 4 |
+| No late write or reader after a run; no command after the server's death; the checker's `failed_analysis` has no `setsid` | 2 |
+| A killed mount's synced writes need an adoption | 6 |
+| Names in URLs and pickles are refused; a script's `pinch` commands are outside its run, and their failure does not fail it | 8, 9 |
+| A script gives 137 if a worker fails | 10 |
+| A script's history has no real exit status; lookups beside a handle's name are unnoticed (K10); DuckDB's and xarray's patterns (F396) | 11, "Outside the promises" |
+| Merge heuristics of save; a dangling symlink is saved; `save --from` | 12, 13 |
+| Export: the last copy of a lost chunk, files edited during the export, other versions beside a part; test_export_faults' second step | 18 |
+| Listing parsers | 17 |
+| A tar file's hole under 65 KiB is imported (9fa215b refused the test's sparse download), and large records need `--sha256` | "Outside the promises" (a corrupt source), but a detection is lost |
+| Paths vanish after `umount -l` (K8, F283); tmpfs (K5) | "Outside the promises" |
+| F445 and K10: the tests show a local analogue. No test has F445's own case (a source under `{data}`, published from a plain directory), or K10's through a handle | "Outside the promises" |
+| K23, F2, F118, F159, F164, F219, F427, K25, K31: expected failures now assert the limit | "Outside the promises" (waits and refusals), and 4. F219's isolated node still serves a revoked token: no rule |
+| `checker upgrade` stops all nodes, with no load meanwhile; tests of old peers, and of restore's 1,023-record batches, are gone | no rule (protocol 2) |
+| The checker excuses an unconfirmed revocation during any fault, also a metadata replica's | no rule |
+| `close()` does not raise after a failed read (test_run_faults) | no rule; the status is still 69 |
+| A signal handler's `TimeoutError` may be wrapped in a `PinchError` in any fsspec call (test_urls) | no rule |
+| A recursive listing through a symlink to a directory is refused without `follow_symlinks`; DuckDB cannot read `unit[2].csv` or a directory through a URL | no rule (the first follows from the preamble) |
+| test_full_disk_has_not_failed no longer requires the same epoch; test_shared_agent waits for the agent's descriptors to close | no rule; I judge both sound |
+| A killed `pinch run` leaves an empty results directory (test_batch_jobs) | 12 |
+| Tests without node faults have 5 times the product's node timeouts, so they cannot show an ordinary operation that exceeds one | no rule |
