@@ -114,7 +114,7 @@ def test_blocks_that_a_decoder_has_read_do_not_count_as_waste(is_decoded):
         plan = scheduler.start_plan(Prediction("layout", Priority.READ, extents, 1), 0)
         for fetch in scheduler.take_instructions():
             fetched_count += 1
-            scheduler.complete_block(fetch.first_key, BLOCK_BYTES)
+            scheduler.complete_blocks(fetch.keys, BLOCK_BYTES)
             if is_decoded:
                 scheduler.record_decoder_read(fetch.first_key)
         scheduler.cancel_plan(plan)
@@ -139,5 +139,6 @@ def test_second_pass_over_the_disk_tier_is_loaded_ahead_and_not_written_again():
     simulation = Simulation(manifest, budget, LinkProfile(0.02, 590e6))
     simulation.scheduler.complete_spill = Mock(wraps=simulation.scheduler.complete_spill)
     result = simulation.run(4 * reads)
-    assert result.fetched_blocks == result.distinct_blocks >= simulation.scheduler.complete_spill.call_count
+    spilled_count = sum(len(call.args[0]) for call in simulation.scheduler.complete_spill.call_args_list)
+    assert result.fetched_blocks == result.distinct_blocks >= spilled_count
     assert result.miss_count <= first_pass.miss_count + 10

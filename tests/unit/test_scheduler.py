@@ -1,3 +1,4 @@
+import itertools
 import random
 
 import pytest
@@ -6,7 +7,7 @@ from hypothesis import strategies as st
 
 from pinch.common.errors import AdmissionError
 from pinch.model.access import Access, get_block_keys
-from pinch.model.digest import BLOCK_BYTES
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK
 from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES, divide_budget
@@ -65,38 +66,48 @@ class RandomDriver:
             if isinstance(instruction, Reply):
                 if instruction.request_id in self.requests:
                     self.answered.add(instruction.request_id)
-            elif isinstance(instruction, Fetch):
-                self.pending += [
-                    Fetch(instruction.first_key + i, [s], False) for i, s in enumerate(instruction.slots)
-                ]
-                for slot in instruction.slots:
-                    self.memory[slot] = None
             else:
-                self.pending.append(instruction)
-                if isinstance(instruction, Load):
-                    self.memory[instruction.slot] = None
-        written_slots = [item.slots[0] if isinstance(item, Fetch) else item.slot for item in self.pending]
+                self.pending += self.split_instruction(instruction)
+                if not isinstance(instruction, Spill):
+                    for slot in instruction.slots:
+                        self.memory[slot] = None
+        written_slots = [slot for item in self.pending for slot in item.slots]
         assert len(written_slots) == len(set(written_slots))
         for request_id in self.answered:
             for key in self.requests[request_id]:
                 assert self.memory[self.scheduler.cache.slots[key]] == key
 
+    def split_instruction(self, instruction):
+        """Return the parts in which the extent is reported."""
+        keys = instruction.keys
+        assert keys[0] // BLOCKS_PER_CHUNK == keys[-1] // BLOCKS_PER_CHUNK
+        starts = [0, *(index for index in range(1, len(keys)) if self.generator.random() < 0.3)]
+        parts = []
+        for start, stop in itertools.pairwise([*starts, len(keys)]):
+            part = instruction._replace(first_key=keys[start], slots=instruction.slots[start:stop])
+            if not isinstance(part, Fetch):
+                part = part._replace(disk_slots=part.disk_slots[start:stop])
+            parts.append(part)
+        return parts
+
     def complete_instruction(self):
         instruction = self.pending.pop(self.generator.randrange(len(self.pending)))
-        is_success = self.generator.random() > 0.1
+        keys, is_success = instruction.keys, self.generator.random() > 0.1
         if isinstance(instruction, Fetch):
             if is_success:
-                self.memory[instruction.slots[0]] = instruction.first_key
-                self.scheduler.complete_block(instruction.first_key, BLOCK_BYTES)
+                for key, slot in zip(keys, instruction.slots, strict=True):
+                    self.memory[slot] = key
+                self.scheduler.complete_blocks(keys, len(keys) * BLOCK_BYTES)
             else:
-                self.scheduler.fail_block(instruction.first_key)
+                self.scheduler.fail_blocks(keys)
         elif isinstance(instruction, Spill):
-            self.disk[instruction.disk_slot] = self.memory[instruction.slot] if is_success else None
-            self.scheduler.complete_spill(instruction.key, is_success)
+            for slot, disk_slot in zip(instruction.slots, instruction.disk_slots, strict=True):
+                self.disk[disk_slot] = self.memory[slot] if is_success else None
+            self.scheduler.complete_spill(keys, is_success)
         else:
-            if is_success:
-                self.memory[instruction.slot] = self.disk[instruction.disk_slot]
-            self.scheduler.complete_load(instruction.key, is_success)
+            for slot, disk_slot in zip(instruction.slots, instruction.disk_slots, strict=True):
+                self.memory[slot] = self.disk[disk_slot] if is_success else None
+            self.scheduler.complete_load(keys, is_success)
 
     def release(self, request_id):
         del self.requests[request_id]
@@ -221,12 +232,11 @@ def test_prefetch_from_a_slow_disk_tier_drops_no_block():
     def complete_instructions(completes_spills):
         for instruction in scheduler.take_instructions():
             if isinstance(instruction, Fetch):
-                for index in range(len(instruction.slots)):
-                    scheduler.complete_block(instruction.first_key + index, BLOCK_BYTES)
+                scheduler.complete_blocks(instruction.keys, len(instruction.keys) * BLOCK_BYTES)
             elif isinstance(instruction, Load):
-                scheduler.complete_load(instruction.key, True)
+                scheduler.complete_load(instruction.keys, True)
             elif isinstance(instruction, Spill) and completes_spills:
-                scheduler.complete_spill(instruction.key, True)
+                scheduler.complete_spill(instruction.keys, True)
 
     for request_id, key in enumerate(keys):
         scheduler.record_read(0, range(key, key + 1))

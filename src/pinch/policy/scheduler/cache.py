@@ -171,7 +171,7 @@ class Cache:
                 self._preloaded.add(key)
             self._disk_evictable.discard(key)
             self.loading[key] = self.disk_slots.pop(key)
-            self.instructions.append(Load(key, slot, self.loading[key]))
+            self._add_disk_instruction(Load, key, self.loading[key])
             return
         self._fetch_count_since_load += 1
         if not is_demand:
@@ -223,7 +223,7 @@ class Cache:
             )
             if is_useful and key not in self._copies and self._make_disk_room(next_use):
                 self.spilling[key] = self._disk.allocate()
-                self.instructions.append(Spill(key, self.slots[key], self.spilling[key]))
+                self._add_disk_instruction(Spill, key, self.spilling[key])
             else:
                 self._drop(key)
 
@@ -239,6 +239,19 @@ class Cache:
             self._copies[key] = disk_slot
         else:
             self._move_to_disk(key, disk_slot)
+
+    def _add_disk_instruction(self, kind: type[Load] | type[Spill], key: int, disk_slot: int) -> None:
+        last = self.instructions[-1] if self.instructions else None
+        if (
+            isinstance(last, Load | Spill)
+            and type(last) is kind
+            and last.keys.stop == key
+            and key % BLOCKS_PER_CHUNK
+        ):
+            last.slots.append(self.slots[key])
+            last.disk_slots.append(disk_slot)
+        else:
+            self.instructions.append(kind(key, [self.slots[key]], [disk_slot]))
 
     def _move_to_disk(self, key: int, disk_slot: int) -> None:
         self.free_slots.append(self.slots.pop(key))

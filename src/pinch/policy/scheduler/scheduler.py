@@ -13,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from pinch.model.digest import BLOCKS_PER_CHUNK
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.cache import Cache
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Reply
@@ -262,14 +262,21 @@ class Scheduler:
             if request.missing_count and request_id in self._waiters.get(key, ()):
                 self._waiters[key].remove(request_id)
 
-    def is_awaited(self, key: int) -> bool:
-        return bool(self._waiters.get(key))
+    def is_awaited(self, keys: range) -> bool:
+        """Whether a request waits for any of `keys`."""
+        return any(map(self._waiters.get, keys))
 
     def record_transfer(self, block_count: int, start_time: float, now: float) -> None:
         self.link.record_transfer(block_count, start_time, now, self.cache.fetching_count)
 
-    def complete_block(self, key: int, fetched_bytes: int) -> bool:
-        """Return whether `take_instructions` is due. Planning after every block would cost too much."""
+    def complete_blocks(self, keys: range, fetched_bytes: int) -> bool:
+        """Return whether `take_instructions` is due. `fetched_bytes` of the blocks came from the network."""
+        for index, key in enumerate(keys):
+            self._complete_block(key, min(max(fetched_bytes - index * BLOCK_BYTES, 0), BLOCK_BYTES))
+        is_urgent = bool(self.cache.instructions or self._queued_request_ids)
+        return is_urgent or self._completed_count >= min(BATCH_BLOCKS, len(self.cache.in_flight))
+
+    def _complete_block(self, key: int, fetched_bytes: int) -> None:
         self.cache.complete_transfer(key)
         if fetched_bytes and key in self.cache.unread:
             self.unused_prefetch_bytes += fetched_bytes
@@ -280,26 +287,27 @@ class Scheduler:
             if not request.missing_count:
                 self.cache.instructions.append(Reply(request_id))
         self._completed_count += 1
-        is_urgent = bool(self.cache.instructions or self._queued_request_ids)
-        return is_urgent or self._completed_count >= min(BATCH_BLOCKS, len(self.cache.in_flight))
 
-    def fail_block(self, key: int) -> None:
-        """Abandon a transfer, unless a request waits for it: that is fetched again as a demand."""
-        if self.is_awaited(key):
-            self.cache.instructions.append(Fetch(key, [self.cache.slots[key]], True))
-        else:
-            self._waiters.pop(key, None)
-            self.cache.abort_transfer(key)
+    def fail_blocks(self, keys: range) -> None:
+        """Abandon a transfer. The blocks that a request waits for are fetched again as a demand."""
+        for key in keys:
+            if self._waiters.get(key):
+                self.cache.instructions.append(Fetch(key, [self.cache.slots[key]], True))
+            else:
+                self._waiters.pop(key, None)
+                self.cache.abort_transfer(key)
 
-    def complete_load(self, key: int, is_verified: bool) -> None:
-        self.cache.release_loaded_slot(key, is_verified)
+    def complete_load(self, keys: range, is_verified: bool) -> None:
+        for key in keys:
+            self.cache.release_loaded_slot(key, is_verified)
         if is_verified:
-            self.complete_block(key, 0)
+            self.complete_blocks(keys, 0)
         else:
-            self.fail_block(key)
+            self.fail_blocks(keys)
 
-    def complete_spill(self, key: int, is_written: bool) -> None:
-        self.cache.complete_spill(key, is_written)
+    def complete_spill(self, keys: range, is_written: bool) -> None:
+        for key in keys:
+            self.cache.complete_spill(key, is_written)
 
     def take_demand_instructions(self) -> list[Instruction]:
         """Like `take_instructions`, without planning any prefetch or eviction."""

@@ -160,19 +160,22 @@ class Simulation:
         for instruction in scheduler.take_instructions():
             if isinstance(instruction, Fetch):
                 self._result.fetched_blocks += len(instruction.slots)
-                for key in range(instruction.first_key, instruction.first_key + len(instruction.slots)):
+                for key in instruction.keys:
                     arrival = self._link.send_block(key, self._now)
-                    self._schedule(arrival, partial(scheduler.complete_block, key, BLOCK_BYTES))
+                    self._schedule(
+                        arrival, partial(scheduler.complete_blocks, range(key, key + 1), BLOCK_BYTES)
+                    )
                 self._schedule(
                     arrival, partial(scheduler.record_transfer, len(instruction.slots), self._now, arrival)
                 )
             elif isinstance(instruction, Load):
                 self._schedule(
-                    self._now + DISK_LATENCY_SECONDS, partial(scheduler.complete_load, instruction.key, True)
+                    self._now + DISK_LATENCY_SECONDS, partial(scheduler.complete_load, instruction.keys, True)
                 )
             elif isinstance(instruction, Spill):
                 self._schedule(
-                    self._now + DISK_LATENCY_SECONDS, partial(scheduler.complete_spill, instruction.key, True)
+                    self._now + DISK_LATENCY_SECONDS,
+                    partial(scheduler.complete_spill, instruction.keys, True),
                 )
             else:
                 self._schedule(self._now, partial(self._end_miss, instruction.request_id))

@@ -77,17 +77,19 @@ class BlockReceiver:
     def publish_block(self, block_index: int, digest: bytes, length: int, fetched_bytes: int = 0) -> None:
         key, services = self._chunk_key + block_index, self._driver.services
         self._driver.arena.publish_slot(self.slots[block_index], key, create_seal(key, digest), length)
-        if services.scheduler.complete_block(key, fetched_bytes):
+        if services.scheduler.complete_blocks(range(key, key + 1), fetched_bytes):
             services.schedule_step()
 
     def get_block_view(self, block_index: int) -> memoryview:
         return self._driver.arena.get_slot_view(self.slots[block_index])
 
     def is_awaited(self, block_index: int) -> bool:
-        return self._driver.services.scheduler.is_awaited(self._chunk_key + block_index)
+        key = self._chunk_key + block_index
+        return self._driver.services.scheduler.is_awaited(range(key, key + 1))
 
     def abandon_block(self, block_index: int) -> None:
-        self._driver.services.scheduler.fail_block(self._chunk_key + block_index)
+        key = self._chunk_key + block_index
+        self._driver.services.scheduler.fail_blocks(range(key, key + 1))
         self._driver.services.schedule_step()
 
     def report_stall(self, errors: dict[str, str], is_final: bool) -> None:
@@ -164,7 +166,8 @@ class Driver:
                     self.arena.invalidate_slot(slot)
                 self._start_fetch(instruction)
             elif isinstance(instruction, Load):
-                self.arena.invalidate_slot(instruction.slot)
+                for slot in instruction.slots:
+                    self.arena.invalidate_slot(slot)
                 loads.append(instruction)
             else:
                 spills.append(instruction)
@@ -176,14 +179,14 @@ class Driver:
 
     def _start_fetch(self, fetch: Fetch) -> None:
         session = self._sessions[fetch.first_key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
-        keys = range(fetch.first_key, fetch.first_key + len(fetch.slots))
+        keys = fetch.keys
         try:
             receiver = BlockReceiver(self, session, fetch)
         except PageMissingError as error:
             session.pages.call_after_load(
                 error.chunk,
                 functools.partial(self._start_fetch, fetch),
-                lambda: any(map(self.services.scheduler.is_awaited, keys)),
+                lambda: self.services.scheduler.is_awaited(keys),
             )
             return
         file, _, chunk = receiver.location
@@ -213,18 +216,21 @@ class Driver:
                 self.shared_cache.start_transfer(transfer, receiver.publish_block)
 
     async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
-        for load, digest in zip(loads, await disk.read_blocks(loads), strict=True):
-            self.services.scheduler.complete_load(load.key, disk.publish_block(load, digest))
+        for keys, is_verified in await disk.load_extents(loads):
+            self.services.scheduler.complete_load(keys, is_verified)
         self.services.schedule_step()
 
     async def _spill_blocks(self, disk: DiskTier, spills: list[Spill]) -> None:
-        written_slots = await disk.write_blocks(spills)
-        for spill in spills:
-            self.services.scheduler.complete_spill(spill.key, spill.disk_slot in written_slots)
+        for keys, is_written in await disk.spill_extents(spills):
+            self.services.scheduler.complete_spill(keys, is_written)
         self.services.schedule_step()
 
 
 def split_batches(instructions: list[DiskInstruction]) -> Iterator[list[DiskInstruction]]:
-    """Yield batches in the order of use, each sorted so that adjacent disk slots share a system call."""
-    for start in range(0, len(instructions), MAX_DISK_BATCH_BLOCKS):
-        yield sorted(instructions[start : start + MAX_DISK_BATCH_BLOCKS], key=lambda item: item.disk_slot)
+    """Yield batches in the order of use. Each ends once it has MAX_DISK_BATCH_BLOCKS blocks."""
+    start = block_count = 0
+    for stop, instruction in enumerate(instructions, 1):
+        block_count += len(instruction.slots)
+        if block_count >= MAX_DISK_BATCH_BLOCKS or stop == len(instructions):
+            yield instructions[start:stop]
+            start, block_count = stop, 0
