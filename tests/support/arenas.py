@@ -1,7 +1,11 @@
-from pinch.model.digest import hash_block
-from pinch.worker.ipc.arena import create_seal
+from pinch.model.digest import BLOCK_BYTES, hash_blocks
+
+
+def publish_extent(writer, slots, first_key, data):
+    for index, slot in enumerate(slots):
+        writer.memory.fill_slot(slot, data[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES])
+    writer.publish_extent(first_key, slots, hash_blocks(data), len(data))
 
 
 def publish_block(writer, slot, key, block):
-    writer.fill_slot(slot, block)
-    writer.publish_slot(slot, key, create_seal(key, hash_block(block)), len(block))
+    publish_extent(writer, [slot], key, block)

@@ -9,15 +9,15 @@ from tests.support.arenas import publish_block
 
 def test_discarded_slots_are_freed_and_never_read():
     writer = ArenaWriter(4)
-    reader = ArenaReader(writer.descriptor, 4)
+    reader = ArenaReader(*writer.descriptors, 4)
     block = os.urandom(BLOCK_BYTES)
     for slot in range(3):
         publish_block(writer, slot, slot, block)
-    allocated_bytes = os.fstat(writer.descriptor).st_blocks * 512
+    allocated_bytes = writer.memory.get_allocated_bytes()
 
     def copy_during_discard(pieces):
         writer.discard_slots(range(1, 3))
-        assert os.fstat(writer.descriptor).st_blocks * 512 == allocated_bytes - 2 * BLOCK_BYTES
+        assert writer.memory.get_allocated_bytes() == allocated_bytes - 2 * BLOCK_BYTES
         return b"".join(pieces)
 
     assert reader.copy_range(0, BLOCK_BYTES, 1, copy_during_discard) is None

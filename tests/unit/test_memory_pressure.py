@@ -74,7 +74,10 @@ def create_monitor(monkeypatch, limit_mib, budget_mib):
     gauge = Mock(limit_bytes=limit_mib * MIB, read_headroom=lambda: (limit_mib - 50) * MIB)
     monkeypatch.setattr(memory_monitor, "HeadroomGauge", lambda: gauge)
     budget = reserve_process_memory(divide_budget(budget_mib * MIB, limit_mib * MIB // 4), limit_mib * MIB)
-    scheduler, arena = Scheduler(budget), Mock(slot_count=budget.memory_slot_count, get_allocated_bytes=int)
+    scheduler, arena = (
+        Scheduler(budget),
+        Mock(slot_count=budget.memory_slot_count, memory=Mock(get_allocated_bytes=int)),
+    )
     return memory_monitor.MemoryMonitor(budget, scheduler, arena, Mock()), scheduler
 
 

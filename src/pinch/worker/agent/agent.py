@@ -99,7 +99,7 @@ class Agent:
         self._memory = MemoryMonitor(budget, scheduler, self._arena, self._schedule_step)
         self._fetch_processes = ProcessPool(
             settings.config.ca_certificate,
-            self._arena,
+            self._arena.memory,
             disk_file,
             settings.stall_timeout,
             self._memory.pressure,
@@ -135,7 +135,7 @@ class Agent:
         self._traffic_notice = TrafficNotice(self._services, self._sessions)
         self._services.fetcher.on_stall = self._reads.decline_readaheads
         self._server = ReaderServer(
-            listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
+            listener, budget, self._arena.descriptors, self._handle_request, self._remove_reader
         )
         self._poll_logs()
 

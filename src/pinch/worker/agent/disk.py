@@ -5,20 +5,20 @@ from collections.abc import Sequence
 from pinch.policy.scheduler.instructions import Load, Spill
 from pinch.worker.fetch.disk_copier import LoadJob, SpillJob
 from pinch.worker.fetch.pool import ProcessPool
-from pinch.worker.ipc.arena import ArenaWriter, create_seal
+from pinch.worker.ipc.arena import ArenaWriter
 
 
 class DiskTier:
     def __init__(self, arena: ArenaWriter, processes: ProcessPool) -> None:
         self._arena = arena
         self._processes = processes
-        self._seals: dict[int, tuple[bytes, int]] = {}
+        self._digests: dict[int, tuple[bytes, int]] = {}
 
     async def spill_extents(self, spills: list[Spill]) -> list[tuple[range, bool]]:
         """Return the parts of the extents, and whether each was written."""
         disk_slots, slots, keys = sort_blocks(spills)
         for disk_slot, slot in zip(disk_slots, slots, strict=True):
-            self._seals[disk_slot] = self._arena.get_slot_seal(slot)
+            self._digests[disk_slot] = self._arena.get_digests([slot]), self._arena.get_byte_count([slot])
         written_slots = set((await self._processes.run_disk_job(SpillJob(disk_slots, slots))).written_slots)
         return [
             (range(key, key + 1), slot in written_slots) for key, slot in zip(keys, disk_slots, strict=True)
@@ -27,7 +27,7 @@ class DiskTier:
     async def load_extents(self, loads: list[Load]) -> list[tuple[range, bool]]:
         """Fill invalidated memory slots. Return the parts of the extents, and whether each was verified."""
         disk_slots, slots, keys = sort_blocks(loads)
-        lengths = [self._seals[disk_slot][1] for disk_slot in disk_slots]
+        lengths = [self._digests[disk_slot][1] for disk_slot in disk_slots]
         digests = (await self._processes.run_disk_job(LoadJob(disk_slots, slots, lengths))).digests
         return [
             (range(key, key + 1), self._publish_block(key, slot, disk_slot, digest))
@@ -36,10 +36,10 @@ class DiskTier:
 
     def _publish_block(self, key: int, slot: int, disk_slot: int, digest: bytes) -> bool:
         """Show a loaded block to readers if `digest` is the one that it had when it was written."""
-        seal, length = self._seals[disk_slot]
-        if create_seal(key, digest) != seal:
+        expected_digest, length = self._digests[disk_slot]
+        if digest != expected_digest:
             return False
-        self._arena.publish_slot(slot, key, seal, length)
+        self._arena.publish_extent(key, [slot], digest, length)
         return True
 
 

@@ -15,7 +15,6 @@ from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.fetch.response import get_block_digest
 from pinch.worker.fetch.transfer import Transfer
-from pinch.worker.ipc.arena import create_seal
 from pinch.worker.ipc.messages import MissingChunk
 
 if TYPE_CHECKING:
@@ -61,7 +60,7 @@ class BlockReceiver:
         self._chunk_key = fetch.first_key - first_index
 
     def write_block(self, block_index: int, block: memoryview) -> None:
-        self._driver.arena.fill_slot(self.slots[block_index], block)
+        self._driver.arena.memory.fill_slot(self.slots[block_index], block)
 
     def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
         chunk, shared_cache = self.location[2], self._driver.shared_cache
@@ -76,12 +75,12 @@ class BlockReceiver:
 
     def publish_block(self, block_index: int, digest: bytes, length: int, fetched_bytes: int = 0) -> None:
         key, services = self._chunk_key + block_index, self._driver.services
-        self._driver.arena.publish_slot(self.slots[block_index], key, create_seal(key, digest), length)
+        self._driver.arena.publish_extent(key, [self.slots[block_index]], digest, length)
         if services.scheduler.complete_blocks(range(key, key + 1), fetched_bytes):
             services.schedule_step()
 
     def get_block_view(self, block_index: int) -> memoryview:
-        return self._driver.arena.get_slot_view(self.slots[block_index])
+        return self._driver.arena.memory.get_slot_view(self.slots[block_index])
 
     def is_awaited(self, block_index: int) -> bool:
         key = self._chunk_key + block_index
@@ -162,12 +161,10 @@ class Driver:
             if isinstance(instruction, Reply):
                 on_reply(instruction.request_id)
             elif isinstance(instruction, Fetch):
-                for slot in instruction.slots:
-                    self.arena.invalidate_slot(slot)
+                self.arena.invalidate_slots(instruction.slots)
                 self._start_fetch(instruction)
             elif isinstance(instruction, Load):
-                for slot in instruction.slots:
-                    self.arena.invalidate_slot(slot)
+                self.arena.invalidate_slots(instruction.slots)
                 loads.append(instruction)
             else:
                 spills.append(instruction)

@@ -1,8 +1,8 @@
 """Keeps cache hits within --max-fetch."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
-from pinch.worker.ipc.arena import NO_KEY, ArenaWriter
+from pinch.worker.ipc.arena import ArenaWriter
 
 
 class GuardedArena(ArenaWriter):
@@ -11,37 +11,25 @@ class GuardedArena(ArenaWriter):
     A hit does not ask the agent. That is harmless until more than the limit has been fetched.
     """
 
-    def __init__(self, slot_count: int) -> None:
-        super().__init__(slot_count)
-        self._is_withheld: Callable[[int], bool] | None = None
-        self._withheld_slots: dict[int, tuple[int, bytes, int]] = {}  # Key, seal and length.
+    _is_withheld: Callable[[int], bool] | None = None
 
     def set_guard(self, is_withheld: Callable[[int], bool] | None) -> None:
         """Withhold the present and future blocks whose keys satisfy `is_withheld`, and no others."""
         self._is_withheld = is_withheld
         for slot in range(self.slot_count):
-            key = self._keys[slot + 1]
-            if key == NO_KEY:
-                self.review_slot(slot)
-            elif is_withheld is not None and is_withheld(key):
-                self.invalidate_slot(slot)
-                self._withheld_slots[slot] = (key, *self.get_slot_seal(slot))
+            self.review_slot(slot)
 
     def review_slot(self, slot: int) -> None:
-        """Publish the slot's block if the guard no longer withholds it."""
-        if block := self._withheld_slots.pop(slot, None):
-            self.publish_slot(slot, *block)
+        """Show or hide the slot's block, as the guard now requires."""
+        if (key := self.get_key(slot)) is not None:
+            self.show_slots(key, [slot])
 
-    def publish_slot(self, slot: int, key: int, seal: bytes, length: int) -> None:
-        if self._is_withheld is not None and self._is_withheld(key):
-            self._withheld_slots[slot] = key, seal, length
-        else:
-            super().publish_slot(slot, key, seal, length)
-
-    def invalidate_slot(self, slot: int) -> None:
-        self._withheld_slots.pop(slot, None)
-        super().invalidate_slot(slot)
-
-    def get_slot_seal(self, slot: int) -> tuple[bytes, int]:
-        block = self._withheld_slots.get(slot)
-        return super().get_slot_seal(slot) if block is None else block[1:]
+    def show_slots(self, first_key: int, slots: Sequence[int]) -> None:
+        if self._is_withheld is None:
+            super().show_slots(first_key, slots)
+            return
+        for key, slot in enumerate(slots, first_key):
+            if self._is_withheld(key):
+                self.hide_slots([slot])
+            else:
+                super().show_slots(key, [slot])

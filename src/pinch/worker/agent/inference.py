@@ -174,7 +174,7 @@ class InferenceHost:
             lambda key: key in cache.slots and key not in cache.in_flight,
             get_block_keys(self._session.file_id_base + file.ordinal, 0, length),
         )
-        return b"".join(self._arena.get_slot_view(cache.slots[key]) for key in keys)[:length]
+        return b"".join(self._arena.memory.get_slot_view(cache.slots[key]) for key in keys)[:length]
 
     def _start_early(self) -> None:
         """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""
@@ -382,7 +382,7 @@ class InferenceHost:
                     start = offset - offset % BLOCK_BYTES + position * BLOCK_BYTES
                     plan = self._start_plan([(file, start, offset + length - start)])
                 await asyncio.sleep(POLL_SECONDS)
-            pieces.append(bytes(self._arena.get_slot_view(cache.slots[key])))
+            pieces.append(bytes(self._arena.memory.get_slot_view(cache.slots[key])))
             scheduler.record_decoder_read(key)
         if plan is not None:
             scheduler.cancel_plan(plan)

@@ -104,7 +104,7 @@ class MemoryMonitor:
     def _sample_memory(self) -> None:
         pressure, cache = self.pressure, self._scheduler.cache
         headroom_bytes = self._gauge.read_headroom()
-        pressure.add_sample(time.monotonic(), headroom_bytes + self._arena.get_allocated_bytes())
+        pressure.add_sample(time.monotonic(), headroom_bytes + self._arena.memory.get_allocated_bytes())
         if pressure.spare_bytes < 0:
             for callback in self.shortage_callbacks:
                 callback()

@@ -19,7 +19,7 @@ from pinch.model.digest import BLOCK_BYTES, ChunkReference
 from pinch.model.manifest import MAX_PATH_BYTES, File, Manifest, Page, PageMissingError, decode_page
 from pinch.worker.ipc.access_log import AccessLog
 from pinch.worker.ipc.arena import ArenaReader
-from pinch.worker.ipc.channel import Channel
+from pinch.worker.ipc.channel import DESCRIPTOR_COUNT, Channel
 from pinch.worker.ipc.messages import (
     MAX_MESSAGE_BYTES,
     Demand,
@@ -56,9 +56,10 @@ class ThreadState:
         self.stream = threading.get_native_id()
         greeting = self.channel.greeting
         try:
-            if len(self.channel.descriptors) < 2:  # The kernel drops those that exceed the process's limit.
+            # The kernel drops the descriptors that exceed the process's limit.
+            if len(self.channel.descriptors) < DESCRIPTOR_COUNT:
                 raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
-            client.map_memory(self.channel.descriptors[0], self.channel.descriptors[1], greeting.slot_count)
+            client.map_memory(self.channel.descriptors, greeting.slot_count)
         finally:
             self.channel.close_descriptors()
         log_memory = memoryview(client.log_mapping)
@@ -82,10 +83,11 @@ class AgentClient:
     def handle_error(self, error: PinchError) -> None:
         """Called with each error of a channel before it is raised. The handles' subclass records it."""
 
-    def map_memory(self, arena_descriptor: int, log_descriptor: int, slot_count: int) -> None:
+    def map_memory(self, descriptors: list[int], slot_count: int) -> None:
         if not hasattr(self, "arena"):
+            table_descriptor, memory_descriptor, log_descriptor = descriptors
             self.log_mapping = mmap.mmap(log_descriptor, 0)
-            self.arena = ArenaReader(arena_descriptor, slot_count)
+            self.arena = ArenaReader(table_descriptor, memory_descriptor, slot_count)
 
     def get_thread_state(self) -> ThreadState:
         try:

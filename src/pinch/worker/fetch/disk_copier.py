@@ -12,7 +12,7 @@ import msgspec
 from pinch.common.system.executor import FallbackExecutor
 from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES, hash_block
 from pinch.worker.fetch.block_file import BlockFile
-from pinch.worker.ipc.arena import SlotWriter
+from pinch.worker.ipc.slot_memory import SlotMemory
 
 DISK_THREAD_COUNT = 4
 DISK_TIMEOUT_SECONDS = 10  # A disk that completes no operation for this long has hung.
@@ -51,9 +51,9 @@ def group_adjacent_slots(slots: list[int], max_count: int) -> Iterator[slice]:
 class DiskCopier:
     """A job is one call in a thread however scattered its slots are, since that costs more than a read."""
 
-    def __init__(self, file: BlockFile, arena: SlotWriter) -> None:
+    def __init__(self, file: BlockFile, memory: SlotMemory) -> None:
         self._file = file
-        self._arena = arena
+        self._memory = memory
         self._threads = FallbackExecutor(DISK_THREAD_COUNT)
         self._operations: set[Future[None]] = set()  # Queued or running, even if abandoned.
         self._deadline = 0.0
@@ -62,7 +62,7 @@ class DiskCopier:
 
     async def run_job(self, job: SpillJob | LoadJob) -> DiskResult:
         """On a hung disk, a spill fails, and a load returns digests that match no block."""
-        views = [self._arena.get_slot_view(slot) for slot in job.slots]
+        views = [self._memory.get_slot_view(slot) for slot in job.slots]
         if isinstance(job, SpillJob):  # A late write is harmless, since every load is verified.
             written_slots: list[int] = []
             has_ended = await self._run_operation(self._write_views, views, job.disk_slots, written_slots)

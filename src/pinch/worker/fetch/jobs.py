@@ -24,7 +24,7 @@ class Setup(Message):
     """The first job. The process has inherited the descriptors."""
 
     ca_certificate: str
-    arena_descriptor: int
+    memory_descriptor: int
     slot_count: int
     disk_descriptor: int | None = None
     min_free_disk_bytes: int = 0

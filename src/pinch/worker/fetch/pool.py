@@ -15,7 +15,7 @@ from pinch.policy.scheduler.memory_pressure import MemoryPressure
 from pinch.worker.fetch import scaling
 from pinch.worker.fetch.block_file import BlockFile
 from pinch.worker.fetch.disk_copier import DiskCopier, DiskResult, LoadJob, SpillJob
-from pinch.worker.ipc.arena import SlotWriter
+from pinch.worker.ipc.slot_memory import SlotMemory
 
 if TYPE_CHECKING:
     from pinch.worker.fetch.remote import FetchProcess
@@ -32,14 +32,14 @@ class ProcessPool:
     def __init__(
         self,
         ca_certificate: str,
-        arena: SlotWriter,
+        memory: SlotMemory,
         disk_file: BlockFile | None,
         stall_timeout: float,
         pressure: MemoryPressure,
     ) -> None:
         self._pressure = pressure
         self._ca_certificate = ca_certificate
-        self._arena = arena
+        self._memory = memory
         self._disk_file = disk_file
         self._timeout_seconds = min(RESPONSE_TIMEOUT_SECONDS, stall_timeout / 4)
         self._fixed_count = scaling.read_fixed_count()
@@ -116,7 +116,7 @@ class ProcessPool:
     @functools.cached_property
     def _disk_copier(self) -> DiskCopier:
         assert self._disk_file is not None
-        return DiskCopier(self._disk_file, self._arena)
+        return DiskCopier(self._disk_file, self._memory)
 
     def choose_idle_process(self) -> "FetchProcess | None":
         return min(self._list_ready(), key=lambda process: process.job_count, default=None)
@@ -182,7 +182,7 @@ class ProcessPool:
         from pinch.worker.fetch.jobs import Setup
         from pinch.worker.fetch.remote import FetchProcess
 
-        setup = Setup(self._ca_certificate, self._arena.descriptor, self._arena.slot_count)
+        setup = Setup(self._ca_certificate, self._memory.descriptor, self._memory.slot_count)
         if (file := self._disk_file) is not None:
             setup.disk_descriptor, setup.min_free_disk_bytes = file.descriptor, file.min_free_bytes
         try:

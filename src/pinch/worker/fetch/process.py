@@ -26,14 +26,14 @@ from pinch.worker.fetch import jobs
 from pinch.worker.fetch.block_file import BlockFile
 from pinch.worker.fetch.disk_copier import DiskCopier, LoadJob, SpillJob
 from pinch.worker.fetch.response import Destination
-from pinch.worker.ipc.arena import SlotWriter
+from pinch.worker.ipc.slot_memory import SlotMemory
 
 Reply = Callable[[jobs.Result], None]
 
 
 class JobRunner:
     _sources: SourcePool  # These three come from the Setup.
-    _arena: SlotWriter
+    _memory: SlotMemory
     _disk_copier: DiskCopier
 
     def __init__(self, connection: socket.socket) -> None:
@@ -63,15 +63,15 @@ class JobRunner:
                 reply(jobs.Done())
             case jobs.Setup():
                 self._sources = SourcePool(create_client_context(job.ca_certificate))
-                self._arena = SlotWriter(job.arena_descriptor, job.slot_count)
+                self._memory = SlotMemory(job.memory_descriptor, job.slot_count)
                 if job.disk_descriptor is not None:
                     file = BlockFile(job.disk_descriptor, job.min_free_disk_bytes)
-                    self._disk_copier = DiskCopier(file, self._arena)
+                    self._disk_copier = DiskCopier(file, self._memory)
                 reply(jobs.Done())
 
     def _request_range(self, job: jobs.RangeJob, reply: Reply) -> None:
         if job.destination_id not in self._destinations:
-            slots, fill_slot = job.slots, self._arena.fill_slot
+            slots, fill_slot = job.slots, self._memory.fill_slot
             self._destinations[job.destination_id] = Destination(
                 job.chunk, set(slots), lambda index, block: fill_slot(slots[index], block)
             )

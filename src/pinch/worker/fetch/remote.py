@@ -49,7 +49,7 @@ class FetchProcess:
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,  # On a hung disk, it would keep the run's standard error open.
                 pass_fds=[
-                    item for item in (setup.arena_descriptor, setup.disk_descriptor) if item is not None
+                    item for item in (setup.memory_descriptor, setup.disk_descriptor) if item is not None
                 ],
                 restore_signals=False,
             )

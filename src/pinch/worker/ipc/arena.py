@@ -1,16 +1,20 @@
-"""The memory tier: block slots and their hash table in shared memory, with no locks.
+"""The table of the memory tier: which block each slot holds, in shared memory and with no locks.
 
-The agent clears a slot's key and increments its generation, and sets the key once it or a fetch process has
-written verified bytes. A reader notes the generation, checks the key, copies, and checks the generation
-again. That relies on the order of loads and stores on x86. Elsewhere the reader also checks its copy against
-the slot's seal, which proves the copy's key and content in any order of loads and stores.
+Each slot has a tag and a generation. The tag is the block's key minus the slot's number, so adjacent blocks
+in adjacent slots have equal tags, and one comparison checks a whole run. A hash table with one row for each
+chunk gives the slot of a run's first block. It is only a hint: a stale row leads to a wrong tag.
+
+The agent clears a slot's tag and changes its generation before the slot is written, and sets the tag once the
+bytes are verified. A reader notes the generations, checks the tags, copies, and checks the generations again.
+That relies on the order of loads and stores on x86. Elsewhere the reader also checks its copy against the
+slot's seal, which proves the copy's key and content in any order of loads and stores.
 """
 
-import contextlib
 import itertools
 import mmap
 import os
 import sys
+from array import array
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
@@ -18,19 +22,17 @@ from blake3 import blake3
 
 from pinch.common.system.linux import create_memory_file
 from pinch.model.access import BLOCK_INDEX_BITS
-from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, DIGEST_BYTES, Buffer, hash_block
+from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, BLOCKS_PER_CHUNK, DIGEST_BYTES, hash_block
+from pinch.worker.ipc.slot_memory import SlotMemory, create_slot_memory, group_slots
 
 HAS_TOTAL_STORE_ORDER = os.uname().machine == "x86_64"
 IS_FREE_THREADED = "t" in sys.abiflags
-NO_KEY = -1
 BLOCK_OFFSET_MASK = BLOCK_BYTES - 1
+CHUNK_SHIFT = BLOCKS_PER_CHUNK.bit_length() - 1
+CHUNK_INDEX_MASK = BLOCKS_PER_CHUNK - 1
+WORD_BYTES = 8
 
 Result = TypeVar("Result")
-
-
-def get_data_offset(slot_count: int) -> int:
-    table_bytes = 3 * 8 + (slot_count + 1) * (4 * 8 + DIGEST_BYTES) + 8 * (2 * slot_count + 1)
-    return -(-table_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
 def create_seal(key: int, digest: bytes) -> bytes:
@@ -38,158 +40,251 @@ def create_seal(key: int, digest: bytes) -> bytes:
     return blake3(key.to_bytes(8) + digest).digest()
 
 
+def repeat_word(value: int, count: int) -> bytes:
+    return value.to_bytes(WORD_BYTES, sys.byteorder) * count
+
+
+def list_column_offsets(slot_count: int) -> list[int]:
+    """Return where each column of `Arena` starts, and last the table's size."""
+    row_count = slot_count + 1  # Every block may be of another chunk. Unused rows take no memory.
+    sizes = [2 * WORD_BYTES, WORD_BYTES, WORD_BYTES]
+    sizes += [WORD_BYTES * (slot_count + 1), WORD_BYTES * slot_count, DIGEST_BYTES * slot_count]
+    sizes += [WORD_BYTES * row_count, 4 * slot_count, 4 * row_count, 4 * (2 * slot_count + 1)]
+    return [0, *itertools.accumulate([*sizes, 4 * BLOCKS_PER_CHUNK * row_count])]
+
+
 class Arena:
-    """Table rows are numbered from 1, so that 0 ends a hash chain and new memory is an empty table."""
+    """Rows are numbered from 1, and tags are positive, so that new memory is an empty table."""
 
-    def __init__(self, descriptor: int, slot_count: int, access: int) -> None:
-        self._mapping = mmap.mmap(descriptor, 0, access=access)
-        memory = memoryview(self._mapping)
-        self._data_offset = get_data_offset(slot_count)
-        self._data = memory[self._data_offset :]
-        self._bucket_count = 2 * slot_count + 1
-        row_count = slot_count + 1
+    def __init__(self, descriptor: int, memory: SlotMemory, access: int) -> None:
+        self.memory = memory
+        self.slot_count = memory.slot_count
+        self._table = mmap.mmap(descriptor, 0, access=access)
+        offsets = list_column_offsets(self.slot_count)
+        columns = [memoryview(self._table)[start:stop] for start, stop in itertools.pairwise(offsets)]
         # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
-        self.fetch_counters, memory = memory[:16].cast("q"), memory[16:]
-        columns = []
-        for size in (1, row_count, row_count, row_count, row_count, self._bucket_count):
-            columns.append(memory[: 8 * size].cast("q"))
-            memory = memory[8 * size :]
-        self.failure_flag, self._keys, self._generations, self._lengths, self._links, self._buckets = columns
-        self._seal_offset = len(self._mapping) - len(memory)
-        self._seals = memory[: row_count * DIGEST_BYTES]
+        self.fetch_counters = columns[0].cast("q")
+        self.failure_flag = columns[1].cast("q")
+        self._verification_flag = columns[2].cast("q")
+        self._tags = columns[3].cast("Q")  # A last tag of 0 ends every run.
+        self._tag_offset, self._generation_offset, self._seal_offset = offsets[3:6]
+        self._chunk_ids = columns[6].cast("q")  # By row: a block's key without its index in the chunk.
+        self._lengths, self._links, self._buckets, self._row_slots = (item.cast("i") for item in columns[7:])
+        self._bucket_count = len(self._buckets)
+
+    def _find_row(self, chunk_id: int) -> int:
+        """Return 0 if there is none. A change during the search gives at worst a miss."""
+        row = self._buckets[chunk_id % self._bucket_count]
+        for _ in range(self.slot_count):
+            if not row or self._chunk_ids[row] == chunk_id:
+                return row
+            row = self._links[row]
+        return 0
 
 
-class SlotWriter(Arena):
-    """Access to the slots' bytes. A fetch process has no more than this."""
+class ArenaWriter(Arena):
+    """The agent's side. A block is in at most one slot."""
 
-    def __init__(self, descriptor: int, slot_count: int) -> None:
-        super().__init__(descriptor, slot_count, mmap.ACCESS_WRITE)
-        self.descriptor = descriptor
-        self.slot_count = slot_count
-        self._was_filled = bytearray(slot_count)
-
-    def get_slot_view(self, slot: int) -> memoryview:
-        return self._data[slot << BLOCK_SHIFT : (slot + 1) << BLOCK_SHIFT]
-
-    def fill_slot(self, slot: int, block: Buffer) -> None:
-        """Copy a verified block to an invalidated slot, with few page faults (journal/fetch-processes.md)."""
-        data, start = self._data, slot << BLOCK_SHIFT
-        end = start + len(block)
-        if not self._was_filled[slot]:
-            self._was_filled[slot] = True
-            with contextlib.suppress(OSError):
-                if os.pwrite(self.descriptor, block, self._data_offset + start) == len(block):
-                    return
-        _ = data[start], data[end - 1]  # A read fault maps 16 pages, and a write fault only one.
-        data[start:end] = block
-
-
-class ArenaWriter(SlotWriter):
-    def __init__(self, slot_count: int) -> None:
-        descriptor = create_memory_file("pinch-cache")
-        os.ftruncate(descriptor, get_data_offset(slot_count) + slot_count * BLOCK_BYTES)
-        super().__init__(descriptor, slot_count)
-        self._keys.cast("B")[:] = b"\xff" * self._keys.nbytes
+    def __init__(
+        self, slot_count: int, memory: SlotMemory | None = None, is_verified_on_read: bool = False
+    ) -> None:
+        """With `is_verified_on_read`, readers hash what they copy, as a `memory` on a disk requires."""
+        descriptor = create_memory_file("pinch-table")
+        os.ftruncate(descriptor, list_column_offsets(slot_count)[-1])
+        super().__init__(descriptor, memory or create_slot_memory(slot_count), mmap.ACCESS_WRITE)
+        self.descriptors = [descriptor, self.memory.descriptor]  # The arguments of ArenaReader.
+        self._verification_flag[0] = is_verified_on_read or not HAS_TOTAL_STORE_ORDER
+        self._stored_tags = array("Q", bytes(WORD_BYTES * slot_count))  # Including those of hidden slots.
+        self._digests = mmap.mmap(-1, DIGEST_BYTES * slot_count, mmap.MAP_PRIVATE)
+        self._block_masks = array("Q", [0])  # By row: the chunk's blocks that have a slot.
+        self._free_rows: list[int] = []
+        self._generation = 0
         self._is_closed = False
+
+    def publish_extent(self, first_key: int, slots: Sequence[int], digests: bytes, byte_count: int) -> None:
+        """Record that invalidated `slots` hold `byte_count` verified bytes of one chunk, and show them."""
+        if self._is_closed:  # A part of the extent may have been discarded.
+            return
+        self._add_to_row(first_key, slots)
+        index = 0
+        for run in group_slots(slots):
+            start, stop, count = run.start, run.stop, len(run)
+            self._stored_tags[start:stop] = array("Q", [first_key + index - start + self.slot_count]) * count
+            self._lengths[start:stop] = array("i", [BLOCK_BYTES]) * count
+            self._digests[start * DIGEST_BYTES : stop * DIGEST_BYTES] = digests[
+                index * DIGEST_BYTES : (index + count) * DIGEST_BYTES
+            ]
+            index += count
+        self._lengths[slots[-1]] = byte_count - (len(slots) - 1) * BLOCK_BYTES
+        if self._verification_flag[0]:
+            for key, slot in enumerate(slots, first_key):
+                offset = self._seal_offset + slot * DIGEST_BYTES
+                self._table[offset : offset + DIGEST_BYTES] = create_seal(key, self.get_digests([slot]))
+        self.show_slots(first_key, slots)
+
+    def show_slots(self, first_key: int, slots: Sequence[int]) -> None:
+        """Let readers copy the published blocks in `slots`, which start with `first_key`."""
+        for run in group_slots(slots):
+            self._tags[run.start : run.stop] = self._stored_tags[run.start : run.stop]
+
+    def hide_slots(self, slots: Sequence[int]) -> None:
+        """Make reads of `slots` miss until `show_slots`."""
+        for run in group_slots(slots):
+            self._write_words(self._tag_offset, run, 0)
+
+    def invalidate_slots(self, slots: Sequence[int]) -> None:
+        """Remove the blocks in `slots`, which may then be written."""
+        for run in group_slots(slots):
+            tags = self._stored_tags[run.start : run.stop]
+            if not any(tags):
+                continue
+            self._generation += 1
+            self._write_words(self._tag_offset, run, 0)
+            self._write_words(self._generation_offset, run, self._generation)
+            self._stored_tags[run.start : run.stop] = array("Q", [0]) * len(run)
+            slot = run.start
+            for tag, equal_tags in itertools.groupby(tags):
+                count = len(list(equal_tags))
+                if tag:
+                    self._remove_from_rows(tag + slot - self.slot_count, count)
+                slot += count
+
+    def release_slots(self, slots: Sequence[int]) -> None:
+        """Free the memory of slots that nothing writes. A reader that copies one sees its new generation."""
+        self.invalidate_slots(slots)
+        self.memory.release_slots(slots)
 
     def discard_slots(self, slots: range) -> None:
         """Free the memory of adjacent slots at the end of a run. No slot is published afterwards."""
         self._is_closed = True
         self.release_slots(slots)
 
-    def release_slots(self, slots: Sequence[int]) -> None:
-        """Free the memory of slots that nothing writes. A reader that copies one sees its new generation."""
-        for slot in slots:
-            self.invalidate_slot(slot)
-        for _, pairs in itertools.groupby(enumerate(sorted(slots)), lambda pair: pair[1] - pair[0]):
-            adjacent_pairs = list(pairs)
-            first_slot, count = adjacent_pairs[0][1], len(adjacent_pairs)
-            self._was_filled[first_slot : first_slot + count] = bytes(count)
-            start = self._data_offset + (first_slot << BLOCK_SHIFT)
-            with contextlib.suppress(OSError):  # A sandbox may lack MADV_REMOVE, which must not fail the run.
-                self._mapping.madvise(mmap.MADV_REMOVE, start, count << BLOCK_SHIFT)
+    def get_key(self, slot: int) -> int | None:
+        """Return the key of the block in `slot`, even if it is hidden."""
+        tag = self._stored_tags[slot]
+        return tag + slot - self.slot_count if tag else None
 
-    def get_allocated_bytes(self) -> int:
-        return os.fstat(self.descriptor).st_blocks * 512
+    def get_digests(self, slots: Sequence[int]) -> bytes:
+        """Return the concatenated digests of the blocks that were last published in `slots`."""
+        return b"".join(
+            [self._digests[run.start * DIGEST_BYTES : run.stop * DIGEST_BYTES] for run in group_slots(slots)]
+        )
 
-    def get_slot_seal(self, slot: int) -> tuple[bytes, int]:
-        """Return the seal and the length of a published block."""
-        row = slot + 1
-        return bytes(self._seals[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES]), self._lengths[row]
+    def get_byte_count(self, slots: Sequence[int]) -> int:
+        """Return the size of the extent in `slots`. Only its last block can be short."""
+        return (len(slots) - 1) * BLOCK_BYTES + self._lengths[slots[-1]]
 
-    def invalidate_slot(self, slot: int) -> None:
-        row = slot + 1
-        key = self._keys[row]
-        if key == NO_KEY:
-            return
-        self._keys[row] = NO_KEY
-        self._generations[row] += 1
-        table, index = self._buckets, key % self._bucket_count
-        while table[index] != row:
-            table, index = self._links, table[index]
-        table[index] = self._links[row]
+    def _write_words(self, column_offset: int, run: range, value: int) -> None:
+        start = column_offset + run.start * WORD_BYTES
+        self._table[start : start + len(run) * WORD_BYTES] = repeat_word(value, len(run))
 
-    def publish_slot(self, slot: int, key: int, seal: bytes, length: int) -> None:
-        if self._is_closed:  # A part of the block may have been discarded.
-            return
-        row, bucket = slot + 1, key % self._bucket_count
-        self._seals[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES] = seal
-        self._lengths[row] = length
-        self._links[row] = self._buckets[bucket]
-        self._keys[row] = key
+    def _add_to_row(self, first_key: int, slots: Sequence[int]) -> None:
+        chunk_id, first_index = first_key >> CHUNK_SHIFT, first_key & CHUNK_INDEX_MASK
+        mask = ((1 << len(slots)) - 1) << first_index
+        row = self._find_row(chunk_id)
+        if old_mask := self._block_masks[row] & mask:  # Evicted blocks whose slots have not been reused.
+            old_slots = self._row_slots[row << CHUNK_SHIFT : (row + 1) << CHUNK_SHIFT]
+            self.invalidate_slots([slot for index, slot in enumerate(old_slots) if old_mask >> index & 1])
+            row = self._find_row(chunk_id)
+        row = row or self._create_row(chunk_id)
+        self._block_masks[row] |= mask
+        start = (row << CHUNK_SHIFT) + first_index
+        self._row_slots[start : start + len(slots)] = array("i", slots)
+
+    def _create_row(self, chunk_id: int) -> int:
+        if not self._free_rows:
+            self._free_rows.append(len(self._block_masks))
+            self._block_masks.append(0)
+        row, bucket = self._free_rows.pop(), chunk_id % self._bucket_count
+        self._chunk_ids[row], self._links[row] = chunk_id, self._buckets[bucket]
         self._buckets[bucket] = row
+        return row
+
+    def _remove_from_rows(self, first_key: int, block_count: int) -> None:
+        mask = ((1 << block_count) - 1) << (first_key & CHUNK_INDEX_MASK)
+        for chunk_id in range(first_key >> CHUNK_SHIFT, ((first_key + block_count - 1) >> CHUNK_SHIFT) + 1):
+            row = self._find_row(chunk_id)
+            self._block_masks[row] &= ~mask
+            mask >>= BLOCKS_PER_CHUNK
+            if not self._block_masks[row]:
+                table, index = self._buckets, chunk_id % self._bucket_count
+                while table[index] != row:
+                    table, index = self._links, table[index]
+                table[index] = self._links[row]
+                self._free_rows.append(row)
 
 
 class ArenaReader(Arena):
-    def __init__(self, descriptor: int, slot_count: int) -> None:
-        super().__init__(descriptor, slot_count, mmap.ACCESS_READ)
+    def __init__(self, table_descriptor: int, memory_descriptor: int, slot_count: int) -> None:
+        memory = SlotMemory(memory_descriptor, slot_count, mmap.ACCESS_READ)
+        super().__init__(table_descriptor, memory, mmap.ACCESS_READ)
 
     def copy_range(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result]
     ) -> Result | None:
         """Return `copy(pieces)`, or None if a block is absent or changed: the copy is then invalid."""
-        keys, generations, data = self._keys, self._generations, self._data
+        data, is_verifying = self.memory.view, self._verification_flag[0]
         if IS_FREE_THREADED:  # Without the GIL, threads that slice one memoryview corrupt its export count.
-            data = memoryview(self._mapping)[self._data_offset :]
+            data = memoryview(self.memory.mapping)
         key = (file_id << BLOCK_INDEX_BITS) + (offset >> BLOCK_SHIFT)
         start = offset & BLOCK_OFFSET_MASK
         end = start + length
         pieces = []
-        stamps = []
+        runs = []
         while end > 0:
-            row = self._buckets[key % self._bucket_count]
-            generation = generations[row]
-            if keys[row] != key:
-                row = self._find_row(row, key)
-                generation = generations[row]
-                if keys[row] != key:
-                    return None
-            base = (row - 1) << BLOCK_SHIFT
-            if HAS_TOTAL_STORE_ORDER:
-                pieces.append(data[base + start : base + (end if end < BLOCK_BYTES else BLOCK_BYTES)])
-            else:
-                block = bytes(data[base : base + self._lengths[row]])
-                seal_offset = self._seal_offset + row * DIGEST_BYTES
-                if (
-                    create_seal(key, hash_block(block))
-                    != self._mapping[seal_offset : seal_offset + DIGEST_BYTES]
-                ):
-                    return None
+            slot, generations = run = self._find_run(key, BLOCK_BYTES if is_verifying else end)
+            if not generations:
+                return None
+            base, run_bytes = slot << BLOCK_SHIFT, len(generations) * (BLOCK_BYTES // WORD_BYTES)
+            if not is_verifying:
+                pieces.append(data[base + start : base + (end if end < run_bytes else run_bytes)])
+            elif (block := self._copy_verified_block(slot, key)) is not None:
                 pieces.append(memoryview(block)[start:end])
-            stamps.append((row, generation))
-            key += 1
+            else:
+                return None
+            runs.append(run)
+            key += run_bytes >> BLOCK_SHIFT
             start = 0
-            end -= BLOCK_BYTES
+            end -= run_bytes
         result = copy(pieces)
-        for row, generation in stamps:
-            if generations[row] != generation:
+        for slot, generations in runs:
+            start = self._generation_offset + slot * WORD_BYTES
+            if self._table[start : start + len(generations)] != generations:
                 return None
         return result
 
-    def _find_row(self, row: int, key: int) -> int:
-        # A chain can hold every row. A change during the walk gives at worst a miss.
-        for _ in range(len(self._keys)):
-            if not row or self._keys[row] == key:
-                return row
-            row = self._links[row]
-        return 0
+    def count_cached_bytes(self, file_id: int, offset: int, length: int) -> int:
+        """Return the length of the range's prefix that is in the cache now."""
+        position, end = offset & ~BLOCK_OFFSET_MASK, offset + length
+        while position < end:
+            key = (file_id << BLOCK_INDEX_BITS) + (position >> BLOCK_SHIFT)
+            if not (generations := self._find_run(key, end - position)[1]):
+                break
+            position += len(generations) * (BLOCK_BYTES // WORD_BYTES)
+        return max(min(position, end) - offset, 0)
+
+    def _find_run(self, key: int, max_bytes: int) -> tuple[int, bytes]:
+        """Return the slot of `key`, and the generation of each adjacent slot that continues its blocks."""
+        chunk_id = key >> CHUNK_SHIFT
+        row = self._buckets[chunk_id % self._bucket_count]
+        if self._chunk_ids[row] != chunk_id:
+            row = self._find_row(chunk_id)
+        slot = self._row_slots[(row << CHUNK_SHIFT) + (key & CHUNK_INDEX_MASK)]
+        tag, start = key - slot + self.slot_count, self._generation_offset + slot * WORD_BYTES
+        if max_bytes <= BLOCK_BYTES or self._tags[slot + 1] != tag:
+            generations = self._table[start : start + WORD_BYTES]
+            return slot, generations if self._tags[slot] == tag else b""
+        count = min((max_bytes + BLOCK_OFFSET_MASK) >> BLOCK_SHIFT, self.slot_count - slot)
+        generations = self._table[start : start + count * WORD_BYTES]
+        start = self._tag_offset + slot * WORD_BYTES
+        tags, expected_tags = self._table[start : start + count * WORD_BYTES], repeat_word(tag, count)
+        if tags != expected_tags:  # The highest bit of the difference is in the first tag that differs.
+            difference = int.from_bytes(tags, "big") ^ int.from_bytes(expected_tags, "big")
+            count -= 1 + (difference.bit_length() - 1) // (8 * WORD_BYTES)
+        return slot, generations[: count * WORD_BYTES]
+
+    def _copy_verified_block(self, slot: int, key: int) -> bytes | None:
+        start, seal_offset = slot << BLOCK_SHIFT, self._seal_offset + slot * DIGEST_BYTES
+        block = self.memory.mapping[start : start + self._lengths[slot]]
+        seal = self._table[seal_offset : seal_offset + DIGEST_BYTES]
+        return block if create_seal(key, hash_block(block)) == seal else None

@@ -30,6 +30,7 @@ from pinch.worker.ipc.messages import (
 )
 
 WAIT_INTERVAL_MILLISECONDS = 200
+DESCRIPTOR_COUNT = 3  # In a greeting: the arena's table, its slots and the access logs.
 
 ExpectedReply = TypeVar("ExpectedReply", bound=Reply)
 
@@ -61,7 +62,9 @@ class Channel:
             self._socket.connect("\0" + address)
             packet = b""
             if is_same_user(self._socket):  # Any user can bind the address once the agent has exited.
-                packet, self.descriptors, _, _ = socket.recv_fds(self._socket, MAX_MESSAGE_BYTES, 2)
+                packet, self.descriptors, _, _ = socket.recv_fds(
+                    self._socket, MAX_MESSAGE_BYTES, DESCRIPTOR_COUNT
+                )
         except ConnectionError as cause:
             if is_from_signal_handler(cause):
                 raise

@@ -12,7 +12,7 @@ from pinch.worker.agent.session import Services
 from pinch.worker.fetch.disk_copier import LoadJob
 from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.fetch.transfer import Transfer
-from pinch.worker.ipc.arena import ArenaWriter, create_seal
+from pinch.worker.ipc.arena import ArenaWriter
 from pinch.worker.shared_agent.store import Block, Lane, create_block_name
 
 MAX_WRITE_BLOCKS = 64
@@ -99,10 +99,9 @@ class SharedCache:
             batch = [unwritten.popleft() for _ in range(min(len(unwritten), MAX_WRITE_BLOCKS))]
             # In the order of keys, adjacent blocks of a file become adjacent on disk.
             blocks = [
-                Block(name, digest, arena.get_slot_view(slot))
+                Block(name, digest, arena.memory.get_slot_view(slot))
                 for name, digest, key, slot in sorted(batch, key=lambda item: item[2])
-                if arena.get_slot_seal(slot)[0] == create_seal(key, digest)
-                and self._lane.store.find_slot(name) is None
+                if arena.get_key(slot) == key and self._lane.store.find_slot(name) is None
             ]
             await self._loop.run_in_executor(self._threads, self._lane.append_blocks, blocks)
         self._writer = None

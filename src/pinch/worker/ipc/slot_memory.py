@@ -1,0 +1,73 @@
+"""The bytes of the memory tier: one slot for each block, in a file that every process of a run maps."""
+
+import contextlib
+import itertools
+import mmap
+import operator
+import os
+from collections.abc import Sequence
+
+from pinch.common.system.linux import create_memory_file
+from pinch.model.digest import BLOCK_SHIFT, Buffer
+
+MADV_POPULATE_WRITE = 23  # Linux 5.14.
+
+
+def group_slots(slots: Sequence[int]) -> list[range]:
+    """Return `slots`, in the same order, as runs of adjacent slots."""
+    if not slots:
+        return []
+    run = range(slots[0], slots[0] + len(slots))
+    if slots[-1] == run[-1] and (len(run) < 3 or list(slots) == list(run)):
+        return [run]
+    is_gap = map((1).__ne__, map(operator.sub, slots[1:], slots))
+    bounds = [0, *itertools.compress(itertools.count(1), is_gap), len(slots)]
+    return [range(slots[start], slots[stop - 1] + 1) for start, stop in itertools.pairwise(bounds)]
+
+
+class SlotMemory:
+    def __init__(self, descriptor: int, slot_count: int, access: int = mmap.ACCESS_WRITE) -> None:
+        self.descriptor = descriptor
+        self.slot_count = slot_count
+        self.mapping = mmap.mmap(descriptor, 0, access=access)
+        self.view = memoryview(self.mapping)
+        self._is_populated = bytearray(slot_count if access == mmap.ACCESS_WRITE else 0)
+
+    def get_slot_view(self, slot: int) -> memoryview:
+        return self.view[slot << BLOCK_SHIFT : (slot + 1) << BLOCK_SHIFT]
+
+    def get_views(self, slots: Sequence[int]) -> list[memoryview]:
+        """Return one view for each run of adjacent slots."""
+        return [self.view[run.start << BLOCK_SHIFT : run.stop << BLOCK_SHIFT] for run in group_slots(slots)]
+
+    def prepare_slots(self, slots: Sequence[int]) -> None:
+        """Map the pages of slots that this process is about to write, to avoid a fault for each page."""
+        for run in group_slots(slots):
+            if self._is_populated.find(0, run.start, run.stop) >= 0:
+                self._is_populated[run.start : run.stop] = b"\1" * len(run)
+                self._advise(MADV_POPULATE_WRITE, run)
+
+    def fill_slot(self, slot: int, block: Buffer) -> None:
+        if not self._is_populated[slot]:
+            self.prepare_slots([slot])
+        start = slot << BLOCK_SHIFT
+        self.view[start : start + len(block)] = block
+
+    def release_slots(self, slots: Sequence[int]) -> None:
+        """Free the memory of invalidated slots that nothing writes."""
+        for run in group_slots(sorted(slots)):
+            self._is_populated[run.start : run.stop] = bytes(len(run))
+            self._advise(mmap.MADV_REMOVE, run)
+
+    def get_allocated_bytes(self) -> int:
+        return os.fstat(self.descriptor).st_blocks * 512
+
+    def _advise(self, advice: int, run: range) -> None:
+        with contextlib.suppress(OSError):  # An old kernel or a sandbox may lack `advice`.
+            self.mapping.madvise(advice, run.start << BLOCK_SHIFT, len(run) << BLOCK_SHIFT)
+
+
+def create_slot_memory(slot_count: int) -> SlotMemory:
+    descriptor = create_memory_file("pinch-cache")
+    os.ftruncate(descriptor, slot_count << BLOCK_SHIFT)
+    return SlotMemory(descriptor, slot_count)
