@@ -93,6 +93,15 @@ class Cache:
         self.excess_count -= len(slots)
         return slots
 
+    def truncate_disk(self, slot_count: int) -> None:
+        for key in [key for key, slot in self._copies.items() if slot >= slot_count]:
+            self._disk.release([self._copies.pop(key)])
+        for key in [key for key, slot in self.disk_slots.items() if slot >= slot_count]:
+            self._disk_evictable.discard(key)
+            self._disk.release([self.disk_slots.pop(key)])
+            self._forget(key)
+        self._disk.truncate(slot_count)
+
     def count_required_slots(self, keys: range) -> int:
         """Return how far `available_count` can fall when all of `keys` are pinned and in memory."""
         return sum(key not in self.slots or key not in self._pin_counts for key in keys)
@@ -203,7 +212,7 @@ class Cache:
 
     def release_loaded_slot(self, key: int, is_verified: bool) -> None:
         disk_slot = self.loading.pop(key)
-        self._disk.record_load(disk_slot, is_verified)
+        self._disk.record_load([disk_slot], is_verified)
         if is_verified:
             self._copies[key] = disk_slot
 
@@ -216,13 +225,13 @@ class Cache:
             return
         while len(self.free_slots) + len(self.spilling) < self.free_target and self.evictable:
             key, next_use = self.evictable.evict()
-            self._disk.record_eviction()
+            self._disk.record_eviction(1)
             # A block that was prefetched and not read is worth a free disk slot, but no other block's.
             is_useful = next_use is not None or (
                 keeps_unpredicted and (key not in self.unread or bool(self._disk or self._copies))
             )
             if is_useful and key not in self._copies and self._make_disk_room(next_use):
-                self.spilling[key] = self._disk.allocate()
+                self.spilling[key] = self._disk.allocate(1)[0]
                 self._add_disk_instruction(Spill, key, self.spilling[key])
             else:
                 self._drop(key)
@@ -230,11 +239,11 @@ class Cache:
     def complete_spill(self, key: int, is_written: bool) -> None:
         disk_slot = self.spilling.pop(key)
         if not is_written:
-            self._disk.retire(disk_slot)
+            self._disk.retire([disk_slot])
             if key not in self._pin_counts:
                 self._drop(key)
             return
-        self._disk.record_write(disk_slot)
+        self._disk.record_write([disk_slot])
         if key in self._pin_counts:
             self._copies[key] = disk_slot
         else:
@@ -263,7 +272,7 @@ class Cache:
         if self._disk:
             return True
         if self._copies:
-            self._disk.release(self._copies.popitem()[1])
+            self._disk.release([self._copies.popitem()[1]])
             return True
         if not self._disk_evictable:
             return False
@@ -271,7 +280,7 @@ class Cache:
         if victim_next_use is not None and (next_use is None or victim_next_use < next_use):
             return False
         victim = self._disk_evictable.evict()[0]
-        self._disk.release(self.disk_slots.pop(victim))
+        self._disk.release([self.disk_slots.pop(victim)])
         self._forget(victim)
         return True
 

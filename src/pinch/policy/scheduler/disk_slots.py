@@ -1,75 +1,105 @@
 """The slots of the disk tier, whose number follows what the disk really stores (journal/full-scratch.md)."""
 
-from collections import deque
-from operator import length_hint
-
 PROBE_INTERVAL_BLOCKS = 256
 MAX_CONSECUTIVE_FAILED_LOADS = 16
+
+# The states of a slot. FREE and USED slots have disk space. A PENDING one is allocated, but may have none.
+UNWRITTEN, FREE, USED, PENDING, FAILED = range(5)
+TRUNCATED_STATES = bytes.maketrans(bytes([FREE, USED]), bytes([UNWRITTEN, PENDING]))
 
 
 class DiskSlots:
     """Allocates slots. Its length is the number that can be allocated now.
 
-    After an I/O error, only slots that have been written successfully count. One other slot is probed for
-    every PROBE_INTERVAL_BLOCKS evictions, and each successful write to such a slot admits two more.
+    After an I/O error or a truncation, only slots that have been written successfully count. One other slot
+    is probed for every PROBE_INTERVAL_BLOCKS evictions, and each successful write to one admits two more.
     """
 
     def __init__(self, slot_count: int) -> None:
         self.used_count = 0
-        self._free: list[int] = []
-        self._unused = iter(range(slot_count))  # Takes no time or memory for slots that were never used.
-        self._failed: deque[int] = deque()
-        self._unproven: set[int] = set()  # Taken from `_unused` or `_failed`, and being written.
-        self._allowance = slot_count  # How many more may be taken from those two.
+        self._states = bytearray(slot_count)
+        self._free_count = 0
+        self._allowance = slot_count  # How many UNWRITTEN or FAILED slots may be allocated.
         self._eviction_count = 0
         self._failed_load_count = 0
 
     def __len__(self) -> int:
-        return len(self._free) + self._allowance
+        return self._free_count + self._allowance
 
     @property
     def capacity(self) -> int:
         return self.used_count + len(self)
 
-    def allocate(self) -> int:
-        self.used_count += 1
-        if self._free:
-            return self._free.pop()
-        self._allowance -= 1
-        slot = next(self._unused) if length_hint(self._unused) else self._failed.popleft()
-        self._unproven.add(slot)
-        return slot
+    def allocate(self, count: int) -> list[int]:
+        """Return `count` ascending slots, adjacent if possible. `count` must not exceed the length."""
+        self.used_count += count
+        if count <= self._allowance and self._states.find(bytes([FREE]) * count) < 0:
+            free_count = 0  # Growth is cheaper than scattered I/O.
+        else:
+            free_count = min(count, self._free_count)
+        self._free_count -= free_count
+        self._allowance -= count - free_count
+        slots = self._take_slots(free_count, FREE, USED)
+        for state in (UNWRITTEN, FAILED):
+            slots += self._take_slots(count - len(slots), state, PENDING)
+        return sorted(slots)
 
-    def release(self, slot: int) -> None:
-        self.used_count -= 1
-        self._free.append(slot)
+    def release(self, slots: list[int]) -> None:
+        self.used_count -= len(slots)
+        states = self._states
+        for slot in slots:
+            if states[slot] == USED:
+                states[slot] = FREE
+                self._free_count += 1
+            else:
+                states[slot] = UNWRITTEN
 
-    def record_load(self, slot: int, is_verified: bool) -> None:
-        """Release the slot of a corrupt block. A series of them counts as an I/O error."""
-        self._failed_load_count = 0 if is_verified else self._failed_load_count + 1
-        if self._failed_load_count > MAX_CONSECUTIVE_FAILED_LOADS:
-            self.retire(slot)
-        elif not is_verified:
-            self.release(slot)
-
-    def retire(self, slot: int) -> None:
-        """Release a slot that could not be written or read back."""
-        self.used_count -= 1
-        self._unproven.discard(slot)
-        self._failed.append(slot)
+    def retire(self, slots: list[int]) -> None:
+        """Release slots that could not be written or read back."""
+        self.used_count -= len(slots)
+        for slot in slots:
+            self._states[slot] = FAILED
         self._allowance = self._eviction_count = 0
 
-    def record_write(self, slot: int) -> None:
-        if slot in self._unproven:
-            self._unproven.remove(slot)
-            self._set_allowance(self._allowance + 2)
+    def truncate(self, slot_count: int) -> None:
+        """Record that the slots from `slot_count` on have lost their disk space."""
+        self._free_count -= self._states.count(FREE, slot_count)
+        self._states[slot_count:] = self._states[slot_count:].translate(TRUNCATED_STATES)
+        self._allowance = self._eviction_count = 0
 
-    def record_eviction(self) -> None:
-        """A block leaves the memory tier."""
-        self._eviction_count += 1
+    def record_load(self, slots: list[int], is_verified: bool) -> None:
+        """Release the slots of corrupt blocks. A series of failed loads counts as an I/O error."""
+        self._failed_load_count = 0 if is_verified else self._failed_load_count + 1
+        if self._failed_load_count > MAX_CONSECUTIVE_FAILED_LOADS:
+            self.retire(slots)
+        elif not is_verified:
+            self.release(slots)
+
+    def record_write(self, slots: list[int]) -> None:
+        states = self._states
+        pending_slots = [slot for slot in slots if states[slot] == PENDING]
+        for slot in pending_slots:
+            states[slot] = USED
+        self._set_allowance(self._allowance + 2 * len(pending_slots))
+
+    def record_eviction(self, count: int) -> None:
+        """Record that `count` blocks leave the memory tier."""
+        self._eviction_count += count
         if self._eviction_count >= PROBE_INTERVAL_BLOCKS and not self._allowance:
             self._eviction_count = 0
             self._set_allowance(1)
 
     def _set_allowance(self, slot_count: int) -> None:
-        self._allowance = min(slot_count, length_hint(self._unused) + len(self._failed))
+        self._allowance = min(slot_count, len(self._states) - self.used_count - self._free_count)
+
+    def _take_slots(self, count: int, state: int, new_state: int) -> list[int]:
+        """Change up to `count` slots in `state`: the lowest adjacent ones, or else the lowest."""
+        states = self._states
+        if (slot := states.find(bytes([state]) * count)) >= 0:
+            states[slot : slot + count] = bytes([new_state]) * count
+            return list(range(slot, slot + count))
+        slots: list[int] = []
+        while len(slots) < count and (slot := states.find(state, slot + 1)) >= 0:
+            states[slot] = new_state
+            slots.append(slot)
+        return slots

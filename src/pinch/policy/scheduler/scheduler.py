@@ -138,6 +138,10 @@ class Scheduler:
         for plan in self.plans:
             plan.is_settled = False
 
+    def truncate_disk(self, slot_count: int) -> None:
+        """Forget the blocks in the disk slots from `slot_count` on, whose space the driver has freed."""
+        self.cache.truncate_disk(slot_count)
+
     def retire_slots(self, max_count: int) -> list[int]:
         """Return slots whose memory the driver must free. Those in flight or being read follow later."""
         if self.cache.available_count < 0:
