@@ -6,8 +6,11 @@ depend on the order in which concurrent reads finish. The idioms are frozen: add
 
 import bisect
 import csv
+import functools
 import itertools
 import json
+import mmap
+import multiprocessing
 import random
 import sys
 import zlib
@@ -443,6 +446,180 @@ def unknowable_sparse(root):
         for step in range(240):
             file.seek(start * CHANNELS * 2)
             start = (process_block(np.fromfile(file, "int16", 300 * CHANNELS), 26)[0] + step) % 1_200_000
+
+
+# Dense, ascending snippets through mappings that are reopened, in several passes.
+
+
+@register_idiom
+def snippets_by_chunk(root):
+    """As SpikeInterface: a structured spike vector, and a new mapping for the spikes of each chunk."""
+    (times, clusters), rng = load_sorting(root), np.random.default_rng(14)
+    spikes = np.zeros(len(times), [("sample_index", "i8"), ("unit_index", "i8"), ("segment_index", "i8")])
+    spikes["sample_index"], spikes["unit_index"] = times, clusters
+    with open(root / RECORDING, "rb") as file:
+        for _ in range(3):
+            selected = spikes[np.sort(rng.choice(np.searchsorted(times, 400_000), 1200, replace=False))]
+            for chunk_start in range(0, 400_000, 2000):
+                first, stop = np.searchsorted(selected["sample_index"], [chunk_start, chunk_start + 2000])
+                if first == stop:
+                    continue
+                start, end = selected[first]["sample_index"] - 30, selected[stop - 1]["sample_index"] + 52
+                page_count, offset = divmod(int(start) * CHANNELS * 2, mmap.ALLOCATIONGRANULARITY)
+                mapping = mmap.mmap(
+                    file.fileno(),
+                    offset + int(end - start) * CHANNELS * 2,
+                    access=mmap.ACCESS_READ,
+                    offset=page_count * mmap.ALLOCATIONGRANULARITY,
+                )
+                traces = np.ndarray((end - start, CHANNELS), "int16", mapping, offset)
+                for sample in selected[first:stop]["sample_index"] - start:
+                    process_block(traces[sample - 30 : sample + 52], 2)
+
+
+@register_idiom
+def snippets_by_channel_group(root):
+    """As phy: for each group of channels, ascending events in seconds, with a new memmap for every four."""
+    paths = sorted(root.glob("lfp/rat11/*/lfp.npy"))
+    durations = [len(np.load(path, mmap_mode="r")) / 1250 for path in paths]
+    rng = np.random.default_rng(15)
+    for channel in (0, 24, 48):
+        for path, duration in zip(paths, durations, strict=True):
+            events = np.sort(rng.uniform(1, duration - 1, int(0.8 * duration)))
+            for batch in np.array_split(events, len(events) // 4):
+                lfp = np.load(path, mmap_mode="r")
+                for sample in np.round(batch * 1250).astype("int64"):
+                    process_block(lfp[sample - 200 : sample + 300][:, channel : channel + 16], 2)
+
+
+# A new process pool for each epoch, with tasks from a shuffled list in the parent.
+
+
+@functools.cache
+def open_series(path):
+    import h5py
+
+    return h5py.File(path)["acquisition/lfp/data"]
+
+
+def process_window(task):
+    path, start = task
+    return process_block(open_series(path)[start : start + 3000, :48], 24)
+
+
+@register_idiom
+def pool_per_epoch_hdf5(root):
+    """multiprocessing.Pool and (path, start) tasks; h5py reads each window as 3 or 6 chunks."""
+    import h5py
+
+    tasks, generator = [], random.Random(16)
+    for path in sorted(root.glob("nwb/*.nwb")):
+        with h5py.File(path) as file:
+            tasks += [(path, int(onset * 1250)) for onset in file["intervals/trials/start_time"][::3]]
+    for _ in range(3):
+        generator.shuffle(tasks)
+        with multiprocessing.Pool(2) as pool:
+            totals.extend(pool.imap_unordered(process_window, tasks, chunksize=4))
+
+
+def process_clips(path, frames):
+    with open(path, "rb") as file:
+        results = []
+        for frame in frames:
+            file.seek(frame * 300 * CHANNELS * 2)
+            header, samples = file.read(CHANNELS * 2), file.read(299 * CHANNELS * 2)
+            results.append(process_block(np.frombuffer(header + samples, "int16"), 11))
+        return results
+
+
+@register_idiom
+def loader_per_epoch(root):
+    """As a DataLoader: spawned workers get batches of a shuffled list, two batches ahead each."""
+    generator = random.Random(17)
+    indexes = generator.sample(range(4000), 320)
+    for _ in range(3):
+        generator.shuffle(indexes)
+        with ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as pool:
+            futures = []
+            for start in range(0, len(indexes), 8):
+                futures.append(pool.submit(process_clips, root / RECORDING, indexes[start : start + 8]))
+                if len(futures) == 4:
+                    totals.extend(futures.pop(0).result())
+            totals.extend(itertools.chain.from_iterable(future.result() for future in futures))
+
+
+# Whole files that are drawn with replacement, through an index into a sorted list of paths.
+
+
+@register_idiom
+def weighted_image_sampler(root):
+    """As ImageFolder with a WeightedRandomSampler: (path, class) samples, and new indexes for each epoch."""
+    import tifffile
+
+    directories, rng = sorted((root / "pose/labeled-data").iterdir()), np.random.default_rng(18)
+    samples = [
+        (str(path), label) for label, parent in enumerate(directories) for path in sorted(parent.iterdir())
+    ]
+    labels = np.array([label for _, label in samples])
+    weights = 1 / np.bincount(labels)[labels]
+    for _ in range(4):
+        for index in rng.choice(len(samples), 220, p=weights / weights.sum()).tolist():
+            process_block(tifffile.imread(samples[index][0]), 6)
+
+
+@register_idiom
+def bootstrap_sessions(root):
+    """Each resample draws 24 sessions with replacement, and loads a whole array of each."""
+    paths, rng = sorted(root.glob("alf/*/*/001/spikes.times.npy")), np.random.default_rng(19)
+    for _ in range(16):
+        for index in rng.integers(len(paths), size=24):
+            process_block(np.load(paths[index]), 14)
+
+
+# Members of containers, by name.
+
+
+@register_idiom
+def zip_members_by_name(root):
+    """A shuffled copy of namelist()."""
+    import zipfile
+
+    with zipfile.ZipFile(root / "archives/frames.zip") as archive:
+        names = archive.namelist()
+        random.Random(20).shuffle(names)
+        for name in names[:750]:
+            process_block(np.frombuffer(archive.read(name), "uint8"), 8)
+
+
+@register_idiom
+def npz_members_by_number(root):
+    """The keys of an .npz file are formatted from the trial numbers of each condition."""
+    conditions = np.random.default_rng(21).integers(0, 8, 1200)
+    with np.load(root / "archives/trials.npz") as trials:
+        for condition in (5, 0, 3, 6):
+            for trial in np.flatnonzero(conditions == condition):
+                process_block(trials[f"trial_{trial}"], 9)
+
+
+@register_idiom
+def tar_members_by_name(root):
+    """extractfile() for a sample of getnames()."""
+    import tarfile
+
+    with tarfile.open(root / "archives/calls.tar") as archive:
+        for name in random.Random(22).sample(archive.getnames(), 550):
+            process_block(np.frombuffer(archive.extractfile(name).read(), "uint8"), 10)
+
+
+@register_idiom
+def tar_members_from_table(root):
+    """A dictionary from each stem to its TarInfo, looked up for the rows of a sorted table."""
+    import tarfile
+
+    with tarfile.open(root / "archives/calls.tar") as archive:
+        members = {Path(member.name).stem: member for member in archive}
+        for row in sorted(read_table(root / "archives/calls.csv"), key=lambda row: float(row["pitch"]))[:550]:
+            process_block(np.frombuffer(archive.extractfile(members[row["call"]]).read(), "uint8"), 10)
 
 
 if __name__ == "__main__":
