@@ -6,13 +6,15 @@ import sys
 from pathlib import Path
 
 from benchmarks.idioms.analyze import IDIOMS
+from benchmarks.idioms.passes import PASS_IDIOMS
 from benchmarks.mix import Kind
 from benchmarks.path_mix import PathRun, define_path_mix
 
 
 class IdiomRun(PathRun):
     def stage_script(self, directory: Path) -> Path:
-        return shutil.copy(Path(__file__).with_name("analyze.py"), directory / f"{self.analysis}.py")
+        source_name = "passes.py" if self.analysis in PASS_IDIOMS else "analyze.py"
+        return shutil.copy(Path(__file__).with_name(source_name), directory / f"{self.analysis}.py")
 
 
 def write_dataset(directory: Path, scale: float, seed: int) -> None:
@@ -22,5 +24,5 @@ def write_dataset(directory: Path, scale: float, seed: int) -> None:
 
 
 IDIOM_MIX = define_path_mix(
-    tuple(IdiomRun(name, Kind.FIRST, name) for name in IDIOMS), write_dataset, default_seed=0
+    tuple(IdiomRun(name, Kind.FIRST, name) for name in IDIOMS | PASS_IDIOMS), write_dataset, default_seed=0
 )
