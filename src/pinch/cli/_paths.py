@@ -33,7 +33,7 @@ def open_location(
     if location.startswith("pinch://"):
         check_url_reference(reference, os.fsdecode(full_path))
     config = load_client_config()
-    reference, address = find_enclosing_run().pin_reference(reference, config)
+    reference, address = find_enclosing_run().pin_reference(reference, config, uses_agent=True)
     if "@" not in reference and not allows_bare_name:
         suffix = f"/{os.fsdecode(full_path)}"
         raise UsageError(

@@ -10,6 +10,8 @@ from pinch.model.symlinks import split_path
 
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 LATEST_TAG = "latest"
+DIGEST_PATTERN = "[0-9a-f]{64}"
+DIGEST_PREFIX_PATTERN = "[0-9a-f]{8,64}"
 SIZE_PATTERN = re.compile(r"(\d+\.?\d*|\.\d+)\s*(?:([kmgtp])(ib?|b)?|b)?", re.IGNORECASE | re.ASCII)
 
 
@@ -24,6 +26,11 @@ def parse_reference(reference: str) -> tuple[str, str]:
     return match[1], "" if match[2] in (None, LATEST_TAG) else match[2]
 
 
+def is_immutable_version(version: str) -> bool:
+    """Return whether `version` is a number or a whole manifest digest. A part of a digest may be a tag."""
+    return version.isdigit() or bool(len(version) == 64 and re.fullmatch(DIGEST_PATTERN, version))
+
+
 def parse_location(location: str) -> tuple[str, bytes]:
     """Split [pinch://]NAME[@VERSION][/PATH] into a valid reference and a path, in which `..` remains."""
     reference, _, path = location.removeprefix("pinch://").partition("/")
@@ -32,10 +39,10 @@ def parse_location(location: str) -> tuple[str, bytes]:
 
 
 def validate_tag(tag: str) -> str:
-    if not re.fullmatch(NAME_PATTERN, tag) or tag.isdigit() or tag == LATEST_TAG:
+    if not re.fullmatch(NAME_PATTERN, tag) or is_immutable_version(tag) or tag == LATEST_TAG:
         raise UsageError(
             f"invalid tag {tag!r}: expected up to 128 letters, digits, '.', '_' and '-', starting with a "
-            f"letter or digit, that are neither a number nor {LATEST_TAG!r}"
+            f"letter or digit, that are neither a number, a digest nor {LATEST_TAG!r}"
         )
     return tag
 

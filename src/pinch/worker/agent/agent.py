@@ -14,7 +14,7 @@ from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
-from pinch.model.names import parse_reference
+from pinch.model.names import is_immutable_version, parse_reference
 from pinch.model.protocol import Admission
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import UNLIMITED_BYTES, resolve_max_fetch
@@ -337,11 +337,13 @@ class Agent:
                     raise NotFoundError(f"{request.reference} is in another cluster than this run")
                 async with self._open_lock:
                     session = await self._open_version(*parse_reference(request.reference))
+                services.record.has_unlogged_reads |= request.has_unlogged_reads
                 reply = messages.OpenedVersion(
                     session.file_id_base,
                     session.version,
                     session.registration.run_id,
                     min(session.max_fetch_bytes, UNLIMITED_BYTES),
+                    services.settings.path_log,
                 )
             elif isinstance(request, messages.AddReadBlocks):
                 for session in self._sessions[:1]:
@@ -360,7 +362,9 @@ class Agent:
             return session
         services = self._services
         pinned = self._pinned_references.get((name, ""))
-        if pinned is not None and version.isdigit():
+        if pinned is not None and version == pinned.version.manifest_digest:
+            return pinned
+        if pinned is not None and is_immutable_version(version):
             raise create_version_error(pinned.version.label, f"{name}@{version}")
         if len(self._sessions) == MAX_OPEN_VERSION_COUNT:
             raise AdmissionError(

@@ -46,6 +46,7 @@ class RunRecord:
     def __init__(self, on_failure: Callable[[PinchError], None]) -> None:
         self.failure: PinchError | None = None
         self.missing_chunks: list[MissingChunk] = []
+        self.has_unlogged_reads = False
         self.read_count = 0
         self.miss_count = 0
         self.bytes_read = 0

@@ -49,6 +49,7 @@ def create_report(
         cache_budget_bytes=services.budget.total_bytes,
         peak_cache_bytes=services.budget.get_used_bytes(scheduler.cache.peak_slot_count),
         predictors=predictors,
+        has_unlogged_reads=record.has_unlogged_reads and bool(services.settings.path_log),
         timeline=timeline.encode_timeline(
             sum(session.max_fetch_bytes for session in sessions),
             services.settings.is_prefetch_enabled,

@@ -171,6 +171,8 @@ os.register_at_fork(after_in_child=forget_parent_threads)
 class VersionReader:
     """One pinned version. Reads are complete or raise; they are short only at the end of a file."""
 
+    abandon_path_log: Callable[[], None] = staticmethod(lambda: None)  # Only a study's task has a log.
+
     def __init__(
         self,
         client: AgentClient,
@@ -183,9 +185,19 @@ class VersionReader:
         self.label, self.manifest_digest = opened.version.label, opened.version.manifest_digest
         self.run_id = opened.run_id
         self._file_id_base = opened.file_id_base
-        self.manifest = Manifest(
-            self.version.root, functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page), self._report_error
-        )
+        get_page = functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page)
+        self.manifest = Manifest(self.version.root, get_page, self._report_error)
+        if opened.path_log:
+            from pinch.worker.ipc.path_log import LoggedManifest
+
+            self.manifest = manifest = LoggedManifest(
+                self.version, get_page, self._report_error, opened.path_log, self._report_unlogged_reads
+            )
+            self.abandon_path_log = manifest.abandon_log
+
+    def _report_unlogged_reads(self) -> None:
+        request = OpenVersion(self.label, has_unlogged_reads=True)
+        self.client.get_thread_state().channel.call(request, OpenedVersion)
 
     def adopt_agent(self, other: "VersionReader") -> None:
         """Continue with the agent of `other`, which has opened the same version."""

@@ -7,7 +7,7 @@ import msgspec
 
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.os_errors import is_from_signal_handler
-from pinch.model.names import parse_reference
+from pinch.model.names import is_immutable_version, parse_reference
 from pinch.worker.client.process_tree import find_main_pid, get_marker_path, get_tree_address
 from pinch.worker.client.submitted_jobs import can_join_agent
 from pinch.worker.ipc.channel import AgentLostError, Channel
@@ -17,7 +17,7 @@ from pinch.worker.ipc.pins import find_label, read_inherited_pins
 
 
 def has_number(reference: str) -> bool:
-    return parse_reference(reference)[1].isdigit()
+    return is_immutable_version(parse_reference(reference)[1])
 
 
 def check_url_reference(reference: str, path: str) -> None:

@@ -57,14 +57,20 @@ class EnclosingRun(msgspec.Struct, frozen=True):
     agent_address: str = ""
     pins: Pins = {}  # They apply if the agent is out of reach.
 
-    def pin_reference(self, reference: str, config: ClientConfig) -> PinnedReference:
-        """Return the run's version for `reference`, if it has one. Raises UsageError for another version."""
+    def pin_reference(
+        self, reference: str, config: ClientConfig, uses_agent: bool = False
+    ) -> PinnedReference:
+        """Return the run's version for `reference`, if it has one. Raises UsageError for another version.
+
+        `uses_agent` states that the caller reads the version only through the run's agent.
+        """
         name = parse_reference(reference)[0]
         if self.agent_address:
             try:
                 channel = Channel(self.agent_address)
                 channel.close_descriptors()
-                opened = channel.call(OpenVersion(reference, config.ca_certificate), OpenedVersion)
+                request = OpenVersion(reference, config.ca_certificate, has_unlogged_reads=not uses_agent)
+                opened = channel.call(request, OpenedVersion)
                 return PinnedReference(opened.version.label, self.agent_address)
             except NotFoundError:  # The command's own cluster may have it, and otherwise says so.
                 return PinnedReference(reference)

@@ -45,6 +45,7 @@ class OpenVersion(Message, tag=f"OpenVersion{PROTOCOL_VERSION}"):
 
     reference: str
     ca_certificate: str | None = None  # If it is that of another cluster than the run's, nothing is found.
+    has_unlogged_reads: bool = False  # The sender may use paths that it does not write to the path log.
 
 
 class OpenedVersion(Message):
@@ -52,6 +53,7 @@ class OpenedVersion(Message):
     version: Version
     run_id: str = ""  # Of its registration.
     max_fetch_bytes: int | None = None  # The limit that is in force for this version.
+    path_log: bytes = b""  # As in AgentSettings.
 
 
 class ListVersions(Message):
@@ -229,6 +231,7 @@ class Report(msgspec.Struct):
     cache_budget_bytes: int = 0
     peak_cache_bytes: int = 0
     predictors: dict[str, PredictorReport] = {}
+    has_unlogged_reads: bool = False  # The run is a study's task, and its path log is incomplete.
     timeline: bytes = b""  # See pinch.model.timeline.
 
     def mark_unavailable(self, failure: str) -> None:

@@ -32,3 +32,4 @@ class AgentSettings(msgspec.Struct, frozen=True):
     inputs: RunInputs | None = None  # None for a run that is identical to no other.
     enclosing_run: EnclosingRun = EnclosingRun()
     memory_scope: MemoryScope | None = None  # None if lookahead is off.
+    path_log: bytes = b""  # The file in which the readers of a study's task log their paths.
