@@ -55,6 +55,28 @@ def test_append_waits_only_for_the_repair_of_its_own_dataset(create_cluster):
         cluster.publish_files({"new": b"new"}, "large", **options)
 
 
+def test_append_waits_only_for_the_repair_of_the_chunks_that_it_inherits(create_cluster, tmp_path):
+    cluster = create_cluster(4, failure_timeout_seconds=2, repair_bytes_per_second=1)
+    files = create_random_files(300, 5000, 1)
+    base = cluster.publish_files(files, "study")
+    exposed_paths = [
+        path
+        for path, content in files.items()
+        if "storage-0" in cluster.find_chunk_files(base.dataset_id, create_chunk_reference(content).digest)
+    ]
+    cluster.kill_nodes("storage-0")
+    wait_for_node_state(cluster, "storage-0", "dead")
+    source = write_tree(tmp_path / "source", {"new": b"new"})
+    arguments = ["publish", source, "study", "--base", "study"]
+    result = cluster.run_pinch(*arguments, "--timeout", "3", check=False)
+    assert result.returncode == 69 and "waiting up to 3 s for the repair of study@1" in result.stderr
+    assert len(cluster.list_versions("study")) == 1
+    cluster.run_pinch(*arguments, *(f"--remove={path}" for path in exposed_paths))
+    version = cluster.list_versions("study")[-1]
+    assert count_replicas(cluster, version, list_chunks(cluster, version), ["storage-0"]) == {2}
+    assert cluster.get_status().under_replicated_group_count
+
+
 def test_lost_chunk_is_not_inherited(create_cluster, tmp_path):
     cluster = create_cluster(2)
     base = cluster.publish_files(FILES)
@@ -116,12 +138,12 @@ def test_append_to_a_large_dataset_repairs_one_corrupt_replica_and_refuses_two(c
     content = paths[0].read_bytes()
     try:
         rot_file(paths[0])
-        cluster.publish_files({"new": b"new"}, "study", derivation=Derivation())
+        cluster.publish_files({"new": b"new"}, "study", derivation=Derivation(), verifies_base=True)
         assert [path.read_bytes() == content for path in paths] == [True, True]
         for path in paths:
             rot_file(path)
         with pytest.raises(ChunkUnavailableError, match="file-00007"):
-            cluster.publish_files({"other": b"other"}, "study", derivation=Derivation())
+            cluster.publish_files({"other": b"other"}, "study", derivation=Derivation(), verifies_base=True)
     finally:
         cluster.kill_nodes(*cluster.storage_names)
         for name in cluster.storage_names:

@@ -111,14 +111,38 @@ def test_append_repairs_one_damaged_replica_and_refuses_two(create_cluster, dama
     base = cluster.publish_files(FILES, "study")
     cluster.wait_until_healthy()
     damage_file(cluster.find_chunk_files(base.dataset_id, DIGEST)["storage-0"][0])
-    version = append_file(cluster, "study")
+    verifies_base = damage_file is rot_file  # Only a hash finds damage below the file system.
+    version = append_file(cluster, "study", verifies_base=verifies_base)
     assert count_replicas(cluster, version, list_chunks(cluster, version)) == {2}
     cluster.kill_nodes(*cluster.storage_names)
     for (path,) in cluster.find_chunk_files(base.dataset_id, DIGEST).values():
         damage_file(path)
     cluster.start_nodes()
     with pytest.raises(ChunkUnavailableError, match="file-00007"):
-        cluster.publish_files({"other": b"other"}, "study", derivation=Derivation())
+        cluster.publish_files(
+            {"other": b"other"}, "study", derivation=Derivation(), verifies_base=verifies_base
+        )
+
+
+def test_append_hashes_no_unchanged_file_and_the_scrub_finds_the_rot(create_cluster):
+    def shorten_scrub_interval(settings):
+        tuning = msgspec.structs.replace(settings.tuning, scrub_interval_seconds=1)
+        return msgspec.structs.replace(settings, tuning=tuning)
+
+    cluster = create_cluster(2)
+    base = cluster.publish_files(FILES, "study")
+    cluster.wait_until_healthy()
+    (path,) = cluster.find_chunk_files(base.dataset_id, DIGEST)["storage-0"]
+    content = path.read_bytes()
+    rot_file(path)
+    rotten_content = path.read_bytes()
+    version = append_file(cluster, "study")
+    assert path.read_bytes() == rotten_content != content
+    cluster.kill_nodes("storage-0")
+    update_settings(cluster, "storage-0", shorten_scrub_interval)
+    cluster.start_nodes()
+    chunks = list_chunks(cluster, version)
+    wait_until(lambda: count_replicas(cluster, version, chunks) == {2}, "the scrub and the repair")
 
 
 @pytest.mark.parametrize(

@@ -63,6 +63,29 @@ def test_dead_node_fires_an_alert_although_prometheus_reaches_it(cluster, tmp_pa
     subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
 
 
+def test_alert_names_the_node_whose_scrub_is_late(cluster, tmp_path):
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    case = {
+        "input_series": [
+            {
+                "series": f'pinch_scrub_start_timestamp_seconds{{node="{name}"}}',
+                "values": f"{-days * 86400}x60",
+            }
+            for name, days in (("punctual", 13), ("late", 15))
+        ],
+        "promql_expr_test": [
+            {
+                "expr": 'count by (node) (ALERTS{alertname="PinchScrubOverdue", alertstate="firing"})',
+                "eval_time": "40m",
+                "exp_samples": [{"labels": '{node="late"}', "value": 1}],
+            }
+        ],
+        "interval": "1m",
+    }
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": ["alerts.yml"], "tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
+
+
 def test_alert_names_the_full_node(cluster, tmp_path):
     cluster.run_pinch("cluster", "monitoring", tmp_path)
     case = {

@@ -219,7 +219,26 @@ async def test_audit_for_a_publisher_counts_only_hashes_since_its_start(store): 
         assert (await auditor.update_dataset(dataset, since, 120, hashed_since)).is_complete
     assert requested_times == [since - 20, since - 10]
     names.pop()
-    assert not (await auditor.update_dataset(dataset, time.monotonic(), 120)).is_complete
+    assert not (await auditor.update_dataset(dataset, time.monotonic(), 120, time.monotonic())).is_complete
+
+
+async def test_append_does_not_wait_for_the_hash_pass_of_another(store):  # noqa: F811
+    catalog = Catalog(store)
+    await publish_version(catalog, "first")
+    auditor, dataset = create_auditor(catalog, lambda: asyncio.sleep(0)), await catalog.load_dataset("study")
+    may_finish = asyncio.Event()
+
+    async def hash_files(dataset_id, placement, since):
+        await may_finish.wait()
+        return {member.name: since for member in placement.members}
+
+    auditor._client.hash_files = hash_files
+    since = time.monotonic()
+    assert not (await auditor.update_dataset(dataset, since, 0.01, since)).is_complete
+    assert (await auditor.update_dataset(dataset, since, 120)).is_complete
+    assert not (await auditor.update_dataset(dataset, since, 0.01, since)).is_complete
+    may_finish.set()
+    assert (await auditor.update_dataset(dataset, since, 120, since)).is_complete
 
 
 async def test_append_outlasts_two_restarts_during_its_audit():

@@ -148,7 +148,7 @@ def test_idle_connections_are_probed():
 async def test_append_asks_another_replica_than_one_that_is_cut_off():
     async def send_request(*arguments, **options):
         count = 128 if metadata.addresses[0] == "cut off" else 0
-        return msgspec.msgpack.encode(ReplicationStatus(7, count, ChunkDamage(), ChunkDamage(), True))
+        return msgspec.msgpack.encode(ReplicationStatus(7, count, ChunkDamage(), ChunkDamage(), not count))
 
     metadata = SimpleNamespace(addresses=["cut off", "connected"], send_request=send_request)
     base = SimpleNamespace(dataset_name="study", number=1, label="study@1")

@@ -1,4 +1,4 @@
-"""An append waits for an audit in which every live holder has hashed its files."""
+"""An append waits for an audit in which every live holder has listed its files."""
 
 import time
 from unittest.mock import AsyncMock, Mock
@@ -10,26 +10,46 @@ from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import decode_message
 from pinch.model.messages import ChunkDamage, ReplicationStatus
 from pinch.model.ownership import Placement
-from pinch.server.metadata import cluster_endpoints
+from pinch.server.metadata import replication_endpoints
 from pinch.server.metadata.auditor import DatasetAudit
 from pinch.tools.publisher import inherited
 
 
+def create_endpoints(monkeypatch, heartbeats, update_dataset):
+    monkeypatch.setattr(replication_endpoints, "get_claims", Mock())
+    return replication_endpoints.ReplicationEndpoints(
+        Mock(load_dataset=AsyncMock(return_value=Mock())),
+        Mock(refresh_placement=AsyncMock(return_value=Placement())),
+        Mock(probe_nodes=AsyncMock(return_value=heartbeats)),
+        Mock(update_dataset=AsyncMock(side_effect=update_dataset)),
+    )
+
+
+async def fetch_status(endpoints, max_audit_age_ms):
+    target = f"/?max_audit_age_ms={max_audit_age_ms}"
+    request = make_mocked_request("GET", target, match_info={"name": "study", "number": "1"})
+    return decode_message((await endpoints._get_replication(request)).body, ReplicationStatus)
+
+
 @pytest.mark.parametrize("is_complete", [False, True])
 async def test_audit_without_damage_is_current_only_if_it_is_complete(monkeypatch, is_complete):
-    monkeypatch.setattr(cluster_endpoints, "get_claims", Mock())
-    endpoints = Mock(
-        _catalog=Mock(load_dataset=AsyncMock(return_value=Mock())),
-        _fence=Mock(refresh_placement=AsyncMock(return_value=Placement())),
-        _monitor=Mock(probe_nodes=AsyncMock(return_value={})),
-    )
-    endpoints._auditor.update_dataset = AsyncMock(
-        side_effect=lambda *_: DatasetAudit(time.monotonic(), {}, is_complete)
-    )
-    request = make_mocked_request("GET", "/?max_audit_age_ms=0", match_info={"name": "study", "number": "1"})
-    response = await cluster_endpoints.ClusterEndpoints._get_replication(endpoints, request)
-    status = decode_message(response.body, ReplicationStatus)
+    endpoints = create_endpoints(monkeypatch, {}, lambda *_: DatasetAudit(time.monotonic(), {}, is_complete))
+    status = await fetch_status(endpoints, 0)
     assert (status.is_audit_current, status.is_audit_running) == (is_complete, False)
+
+
+@pytest.mark.parametrize("later_heartbeats", [{}, {"node": Mock(damaged_groups=[3, 4])}])
+async def test_audit_is_outdated_by_the_loss_of_a_node_or_its_files(monkeypatch, later_heartbeats):
+    audit = None
+    heartbeats = {"node": Mock(damaged_groups=[3])}
+    endpoints = create_endpoints(monkeypatch, heartbeats, lambda *_: audit or DatasetAudit())
+    assert (await fetch_status(endpoints, 0)).is_audit_running
+    audit = DatasetAudit(time.monotonic(), {}, True)
+    assert (await fetch_status(endpoints, 3_600_000)).is_audit_current
+    heartbeats.clear()
+    heartbeats.update(later_heartbeats)
+    status = await fetch_status(endpoints, 3_600_000)
+    assert status.is_audit_running and not status.is_audit_current
 
 
 async def wait_for_audits(monkeypatch, outcomes):

@@ -40,7 +40,7 @@ timeout_option = click.option(
     type=click.FloatRange(0, min_open=True),
     default=DEFAULT_TIMEOUT_SECONDS,
     show_default=True,
-    help="Seconds to retry while the cluster is unavailable.",
+    help="Seconds to wait for an unavailable cluster, or for a repair.",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print a JSON object.")
 

@@ -24,6 +24,11 @@ from pinch.worker.ipc.enclosing_run import find_enclosing_run
 into_option = click.option(
     "--into", metavar="PATH", help="Add the files below this directory of the version."
 )
+verify_base_option = click.option(
+    "--verify-base",
+    is_flag=True,
+    help="First have the nodes hash the whole dataset, as the scrub does. That takes hours for terabytes.",
+)
 overwrite_option = click.option(
     "--overwrite", is_flag=True, help="Replace the latest version's files that have other content."
 )

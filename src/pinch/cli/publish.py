@@ -13,7 +13,7 @@ from pinch.cli._datasets import (
     processes_option,
     timeout_option,
 )
-from pinch.cli._publishing import into_option, overwrite_option, publish_and_print
+from pinch.cli._publishing import into_option, overwrite_option, publish_and_print, verify_base_option
 from pinch.cli._removed_options import create_removed_option
 from pinch.cli._urls import URL_PATTERN
 from pinch.common.config import load_client_config
@@ -83,6 +83,7 @@ def parse_sha256(context: click.Context, parameter: click.Parameter, text: str |
 @click.option(
     "--remove-damaged", is_flag=True, help="First remove every file of the base that has a lost chunk."
 )
+@verify_base_option
 @overwrite_option
 @exclude_option
 @click.option(
@@ -115,6 +116,7 @@ def command(
     into: str | None,
     remove: tuple[str, ...],
     remove_damaged: bool,
+    verify_base: bool,
     overwrite: bool,
     exclude: tuple[str, ...],
     files_from: str | None,
@@ -134,8 +136,8 @@ def command(
     """
     if len(locations) > 1 or not (locations or remove or remove_damaged):
         raise UsageError(f"expected the arguments SOURCE and NAME, but got {len(locations) + 1}")
-    if remove_damaged and base is None:
-        raise UsageError(f"--remove-damaged needs a base: pass --base {name}")
+    if (remove_damaged or verify_base) and base is None:
+        raise UsageError(f"--remove-damaged and --verify-base need a base: pass --base {name}")
     derivation = parse_derivation(parse_dataset_name(name), base, into, remove, overwrite)
     if exclude and not locations:
         raise UsageError("--exclude applies to SOURCE, not to the paths of --remove")
@@ -168,6 +170,7 @@ def command(
         derivation,
         allows_removal=allow_removal,
         removes_damaged=remove_damaged,
+        verifies_base=verify_base,
         process_count=processes,
         timeout_seconds=timeout,
     )

@@ -14,7 +14,7 @@ from pinch.cli._datasets import (
     refuse_empty_path,
     timeout_option,
 )
-from pinch.cli._publishing import publish_and_print
+from pinch.cli._publishing import publish_and_print, verify_base_option
 from pinch.common.errors import UsageError
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.publisher.derivation import parse_version_path
@@ -71,6 +71,7 @@ def describe_choice(error: OutsideChangesError, suggest: Callable[[list[str]], s
 )
 @click.option("--overwrite", "overwrites", is_flag=True, hidden=True)
 @click.option("--from", "source_directory", hidden=True)
+@verify_base_option
 @exclude_option
 @processes_option
 @timeout_option
@@ -83,6 +84,7 @@ def command(
     replaces: bool,
     overwrites: bool,
     source_directory: str | None,
+    verify_base: bool,
     exclude: tuple[str, ...],
     processes: int | None,
     timeout: float,
@@ -138,6 +140,7 @@ def command(
             )
         options = PublishOptions(
             provenance=create_provenance(directory),
+            verifies_base=verify_base,
             process_count=processes,
             timeout_seconds=timeout,
             create_writer=partial(SaveWriter, plan),

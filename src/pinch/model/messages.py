@@ -4,6 +4,7 @@ from enum import IntEnum
 from typing import Annotated, Literal
 
 import msgspec
+from blake3 import blake3
 
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.manifest import PageReference
@@ -16,6 +17,7 @@ MAX_REFERENCE_COUNT = 8192
 MAX_VERIFICATION_BYTES = 16 * CHUNK_BYTES
 MAX_DAMAGED_PATH_COUNT = 100  # For each version and kind of damage.
 MAX_REQUESTED_PATH_COUNT = 1_000_000  # Likewise, if a publisher asks for more.
+LEASE_POLL_SECONDS = 5  # The longest wait of one request for the lease on a dataset's next commit.
 
 Role = Literal["read", "publish", "admin", "node", "metrics"]
 NodeState = Literal["live", "reconciling", "full", "unreachable", "dead", "draining", "drained"]
@@ -150,6 +152,7 @@ class ReplicationStatus(msgspec.Struct, frozen=True):
     """Whether one version's chunks are on 2 nodes."""
 
     epoch: int
+    # With a current audit, only the groups in which the dataset has a chunk with fewer than two files.
     under_replicated_group_count: int
     lost: ChunkDamage
     single_copy: ChunkDamage
@@ -201,6 +204,10 @@ class CommitRequest(msgspec.Struct, frozen=True):
 class CommitResult(msgspec.Struct, frozen=True):
     version: Version
     is_new: bool
+
+
+def hash_versions(versions: list[Version]) -> str:
+    return blake3(msgspec.msgpack.encode(versions)).hexdigest(16)
 
 
 class TagRequest(msgspec.Struct, frozen=True):

@@ -51,6 +51,15 @@ class DatasetAudit(NamedTuple):
     damage: Mapping[str, DamagedVersion] = MappingProxyType({})  # By label.
     is_complete: bool = False  # Every live holder has answered.
     hashed_since: float = -math.inf  # Monotonic. The nodes have hashed all of the dataset's files since then.
+    damaged_groups: frozenset[int] = frozenset()  # Those of the chunks with fewer than two files.
+
+
+@dataclass
+class _RequestedAudit:
+    """The last audit for publishers, and the one in progress."""
+
+    result: DatasetAudit = field(default_factory=DatasetAudit)
+    task: asyncio.Task[PinchError | None] | None = None
 
 
 @dataclass
@@ -66,8 +75,9 @@ class _DatasetState:
     single_copy_count: int = 0
     repairs: dict[Member, list[bytes]] = field(default_factory=dict)  # A digest prefix for each group.
     repair_time: float = math.inf
-    requested_audit: DatasetAudit = field(default_factory=DatasetAudit)  # The last for a publisher.
-    requested_task: asyncio.Task[PinchError | None] | None = None
+    damaged_groups: frozenset[int] = frozenset()
+    # By whether the nodes hash every file first. That takes hours, which must not delay the other appends.
+    requests: dict[bool, _RequestedAudit] = field(default_factory=dict)
 
 
 class Auditor:
@@ -108,51 +118,27 @@ class Auditor:
         return self._inspected_at >= since
 
     async def update_dataset(
-        self, dataset: DatasetSnapshot, since: float, timeout_seconds: float, hashed_since: float = math.inf
+        self, dataset: DatasetSnapshot, since: float, timeout_seconds: float, hashed_since: float = -math.inf
     ) -> DatasetAudit:
         """Return an audit that began after `since` or, after timeout_seconds, an older result.
 
-        The audit continues after a timeout. Before it, the nodes hash all of the dataset's files, unless they
-        have done so after `since` or after hashed_since.
+        The audit continues after a timeout. With a finite hashed_since, the nodes first hash all of the
+        dataset's files, unless they have done so after that time.
         """
-        hashed_since = min(hashed_since, since)
         state = self._get_state(dataset)
+        request = state.requests.setdefault(hashed_since > -math.inf, _RequestedAudit())
         deadline = time.monotonic() + timeout_seconds
-        while state.requested_audit.started_at < since or state.requested_audit.hashed_since < hashed_since:
-            state.requested_task = task = state.requested_task or asyncio.create_task(
-                capture_error(self._audit_for_publisher(dataset, state, hashed_since))
+        while request.result.started_at < since or request.result.hashed_since < hashed_since:
+            request.task = task = request.task or asyncio.create_task(
+                capture_error(self._audit_for_publisher(dataset, request, hashed_since))
             )
             if not (await asyncio.wait([task], timeout=deadline - time.monotonic()))[0]:
                 return DatasetAudit(damage=state.damage)
-            if state.requested_task is task:
-                state.requested_task = None
+            if request.task is task:
+                request.task = None
             if error := task.result():
                 raise UnavailableError(f"cannot audit {dataset.name!r}: {error}")
-        return state.requested_audit
-
-    async def find_data_groups(self, dataset: DatasetSnapshot, group_count: int) -> set[int]:
-        """Return the groups that may have a data chunk of the dataset. The replicas hold its pages too."""
-        state = self._get_state(dataset)
-
-        def select_groups() -> set[int]:
-            chunk_counts, page_counts = (
-                np.bincount(get_group_indexes(prefixes, group_count), minlength=group_count)
-                for prefixes in (
-                    state.index.prefixes,
-                    get_prefixes(page.digest for page in state.index.pages),
-                )
-            )
-            return set(np.flatnonzero(chunk_counts > page_counts).tolist())
-
-        async def search_index() -> set[int]:
-            async with state.lock:
-                if dataset.revision >= state.revision:
-                    await state.index.update_versions([item.version for item in dataset.versions.values()])
-                return (
-                    set(range(group_count)) if state.index.errors else await asyncio.to_thread(select_groups)
-                )
-
-        return await asyncio.shield(search_index())  # A cancelled update would leave the index incomplete.
+        return request.result
 
     def _get_state(self, dataset: DatasetSnapshot) -> _DatasetState:
         if (dataset_id := dataset.record.dataset_id) not in self._states:
@@ -162,15 +148,19 @@ class Auditor:
         return self._states[dataset_id]
 
     async def _audit_for_publisher(
-        self, dataset: DatasetSnapshot, state: _DatasetState, hashed_since: float
+        self, dataset: DatasetSnapshot, request: _RequestedAudit, hashed_since: float
     ) -> None:
-        placement = await self._refresh_placement()
-        hash_times = await self._client.hash_files(dataset.record.dataset_id, placement, hashed_since)
+        hash_times = None
+        if hashed_since > -math.inf:
+            placement = await self._refresh_placement()
+            hash_times = await self._client.hash_files(dataset.record.dataset_id, placement, hashed_since)
         started_at = time.monotonic()  # The hashing may have taken hours, which outdates `dataset`.
         dataset = await self._catalog.load_dataset(dataset.name)
-        results = await self._audit_datasets([dataset], Inspection.STATUS, started_at, hash_times)
+        results = await self._audit_datasets([dataset], Inspection.STATUS, started_at, True, hash_times)
         if audit := results.get(dataset.name):
-            state.requested_audit = audit._replace(hashed_since=min(hash_times.values(), default=math.inf))
+            if hash_times is not None:
+                audit = audit._replace(hashed_since=min(hash_times.values(), default=math.inf))
+            request.result = audit
 
     async def _try_audit(self) -> None:
         try:
@@ -224,11 +214,12 @@ class Auditor:
         datasets: list[DatasetSnapshot],
         inspection: Inspection,
         started_at: float,
+        is_for_publisher: bool = False,
         hashed_names: Collection[str] | None = None,
     ) -> dict[str, DatasetAudit]:
         """Return the results by name, except of a dataset for which a later snapshot has been audited.
 
-        An audit for a publisher is complete only if hashed_names has every live holder.
+        With hashed_names, the audit is complete only if that has every live holder.
         """
         results: dict[str, DatasetAudit] = {}
 
@@ -239,12 +230,14 @@ class Auditor:
                     state.started_at = max(state.started_at, started_at)
                     listed_count = await self._update_state(state, dataset, fingerprints, layout_epoch)
                     is_complete = state.is_complete and fingerprints.is_complete
-                    if hashed_names is None:  # Publishers do not postpone the cluster's audit.
+                    if not is_for_publisher:  # Publishers do not postpone the cluster's audit.
                         self._next_listing_time += listed_count / LISTED_FILES_PER_SECOND
-                    else:
+                    if hashed_names is not None:
                         holders = (placement.members[index] for index in list_live_holders(placement))
                         is_complete &= all(holder.name in hashed_names for holder in holders)
-                    results[dataset.name] = DatasetAudit(started_at, state.damage, is_complete)
+                    results[dataset.name] = DatasetAudit(
+                        started_at, state.damage, is_complete, damaged_groups=state.damaged_groups
+                    )
             await self._request_repairs(state)
 
         placement = await self._refresh_placement()
@@ -311,6 +304,8 @@ class Auditor:
         group_indexes, first_indexes = await asyncio.to_thread(
             lambda: np.unique(get_group_indexes(single_copies, len(placement.groups)), return_index=True)
         )
+        lost_groups = get_group_indexes(state.lost_prefixes, len(placement.groups))
+        state.damaged_groups = frozenset(np.union1d(group_indexes, lost_groups).tolist())
         state.repairs = {}
         for group_index, prefix in zip(group_indexes, single_copies[first_indexes].tolist(), strict=True):
             for holder in placement.groups[group_index].holders:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable
 from functools import partial
 
@@ -21,11 +20,7 @@ from pinch.common.transport.server import (
 from pinch.common.transport.tasks import gather_all, list_task_failures
 from pinch.model.membership import add_nodes, remove_node, set_draining
 from pinch.model.messages import (
-    MAX_DAMAGED_PATH_COUNT,
-    MAX_REQUESTED_PATH_COUNT,
-    ChunkDamage,
     ReplicaStatus,
-    ReplicationStatus,
 )
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.auditor import Auditor
@@ -33,17 +28,15 @@ from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.client import probe_replica
 from pinch.server.metadata.deduplication import get_request_guard
-from pinch.server.metadata.health import create_cluster_status, find_under_replicated_groups
+from pinch.server.metadata.health import create_cluster_status
 from pinch.server.metadata.monitor import Monitor
+from pinch.server.metadata.replication_endpoints import parse_age
 from pinch.server.metadata.restores import check_placement_confirmed
 from pinch.server.metadata.store.interface import KeyValueStore
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import EpochFence
 
 AUDIT_TIMEOUT_SECONDS = 8
-PUBLISH_AUDIT_TIMEOUT_SECONDS = (
-    0.5  # Below a client's hedge delay, so that one replica audits. It asks again.
-)
 
 logger = logging.getLogger(__name__)
 
@@ -82,7 +75,6 @@ class ClusterEndpoints:
         return [
             web.get("/v1/placement", self._get_placement),
             web.get("/v1/replicas", self._list_replicas),
-            web.get(f"/v1/datasets/{NAME}/versions/{{number}}/replication", self._get_replication),
             *require_role("admin", *admin_routes),
         ]
 
@@ -93,7 +85,7 @@ class ClusterEndpoints:
         return create_response([replica.address for replica in self._settings.replicas])
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        since = _get_earliest_audit_start(request)
+        since = parse_age(request, "max_audit_age_ms")
         placement = await self._fence.refresh_placement()
         if not placement.members:
             await check_placement_confirmed(self._store)
@@ -115,43 +107,6 @@ class ClusterEndpoints:
             not has_audit_ended,
         )
         return create_response(replace(status, cache_nodes=self._caches.list_nodes()))
-
-    async def _get_replication(self, request: web.Request) -> web.Response:
-        get_claims(request).require_dataset_name("publish", name := request.match_info["name"])
-        since = _get_earliest_audit_start(request)
-        hashed_since = time.monotonic() - get_integer_parameter(request, "max_hash_age_ms", 0) / 1000
-        dataset = await self._catalog.load_dataset(name)
-        version = dataset.find_version(request.match_info["number"]).version
-        placement = await self._fence.refresh_placement()
-        if groups := find_under_replicated_groups(placement, await self._monitor.probe_nodes(placement)):
-            groups &= await self._auditor.find_data_groups(dataset, len(placement.groups))
-        if groups:
-            return create_response(
-                ReplicationStatus(placement.epoch, len(groups), ChunkDamage(), ChunkDamage(), False)
-            )
-        audit = await self._auditor.update_dataset(
-            dataset, since, PUBLISH_AUDIT_TIMEOUT_SECONDS, hashed_since
-        )
-        is_running = audit.started_at < since
-        status = ReplicationStatus(
-            placement.epoch, 0, ChunkDamage(), ChunkDamage(), audit.is_complete and not is_running, is_running
-        )
-        if damage := audit.damage.get(version.label):
-            (await self._catalog.load_dataset(name)).find_version(str(version.number))  # Unless collected.
-            max_path_count = get_integer_parameter(request, "max_path_count", MAX_DAMAGED_PATH_COUNT)
-            max_path_count = min(max(max_path_count, MAX_DAMAGED_PATH_COUNT), MAX_REQUESTED_PATH_COUNT)
-            if damage.search and not is_running:
-                damage = await damage.search.describe_version(version, max_path_count)
-            status = replace(
-                status,
-                lost=damage.summary.lost,
-                single_copy=damage.summary.single_copy,
-                is_audit_current=audit.is_complete,
-                error=damage.summary.error,
-                encoded_paths=damage.encoded_paths,
-                max_path_count=MAX_DAMAGED_PATH_COUNT if is_running else max_path_count,
-            )
-        return create_response(status)
 
     async def _add_nodes(self, request: web.Request) -> web.Response:
         members = await read_message(request, list[Member], 1 << 20)
@@ -196,8 +151,3 @@ class ClusterEndpoints:
 
     async def _list_responsive_nodes(self, request: web.Request) -> web.Response:
         return create_response(self._monitor.list_responsive_names())
-
-
-def _get_earliest_audit_start(request: web.Request) -> float:
-    """Return a monotonic time. A client that polls states an age, so that the clocks need not agree."""
-    return time.monotonic() - get_integer_parameter(request, "max_audit_age_ms", 0) / 1000

@@ -1,6 +1,7 @@
 """Publishing, listing, tagging and deleting versions, and the start of garbage collection."""
 
 import asyncio
+from collections import defaultdict
 from functools import partial
 
 from aiohttp import web
@@ -18,10 +19,18 @@ from pinch.common.transport.server import (
 )
 from pinch.common.transport.tasks import capture_error, wait_for_event
 from pinch.common.transport.tokens import TokenSigner
-from pinch.model.messages import CommitRequest, PublishRegistration, Role, TagRequest
+from pinch.model.messages import (
+    LEASE_POLL_SECONDS,
+    CommitRequest,
+    PublishRegistration,
+    Role,
+    TagRequest,
+    hash_versions,
+)
 from pinch.model.names import validate_tag
 from pinch.model.ownership import Placement
 from pinch.server.metadata.catalog import Catalog, DatasetRecord, DatasetSnapshot, PublishGrant
+from pinch.server.metadata.commit_queue import CommitQueue
 from pinch.server.metadata.deduplication import RequestGuard, get_request_guard
 from pinch.server.metadata.manifests import ManifestStore
 
@@ -44,6 +53,7 @@ class DatasetEndpoints:
         self._signer = signer
         self._http = http
         self._addresses = addresses
+        self._queues: defaultdict[str, CommitQueue] = defaultdict(CommitQueue)  # By dataset name.
 
     def get_routes(self) -> list[web.RouteDef]:
         publish_path = f"/v1/datasets/{NAME}/publishes/{{publish_id:[0-9a-f]{{32}}}}"
@@ -57,6 +67,7 @@ class DatasetEndpoints:
             web.delete(f"/v1/datasets/{NAME}/tags/{{tag}}", self._delete_tag),
             web.put(publish_path, self._register_publish),
             web.post(f"{publish_path}/completion", self._complete_publish),
+            web.get(f"{publish_path}/lease", self._acquire_lease),
             web.delete(publish_path, self._end_publish),
             web.post(f"/v1/datasets/{NAME}/collections", self._begin_collection),
             web.post(f"/v1/replica/manifests/{DATASET_ID}", self._store_manifest),
@@ -94,9 +105,23 @@ class DatasetEndpoints:
         return create_response()
 
     async def _list_versions(self, request: web.Request) -> web.Response:
+        """A client that has the first `count` versions, with that `digest`, gets null in their place."""
         dataset = await self._catalog.load_dataset(_authorize_dataset(request, "read"))
         dataset.find_version("")
-        return create_response([record.version for record in dataset.versions.values()])
+        versions = [record.version for record in dataset.versions.values()]
+        count = get_integer_parameter(request, "count", 0)
+        if count and hash_versions(versions[:count]) == request.query.get("digest"):
+            return create_response([None, *versions[count:]])
+        return create_response(versions)
+
+    async def _acquire_lease(self, request: web.Request) -> web.Response:
+        is_granted = await self._queues[_authorize_dataset(request, "publish")].acquire_lease(
+            request.match_info["publish_id"],
+            get_integer_parameter(request, "lease_ms") / 1000,
+            LEASE_POLL_SECONDS,
+            lambda: request.transport is not None and not request.transport.is_closing(),
+        )
+        return create_response(is_granted)
 
     async def _register_publish(self, request: web.Request) -> web.Response:
         name, publish_id = _authorize_dataset(request, "publish"), request.match_info["publish_id"]
@@ -130,11 +155,13 @@ class DatasetEndpoints:
 
     async def _complete_publish(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "publish")
+        self._queues[name].release_lease(request.match_info["publish_id"])
         await self._catalog.complete_publish(name, request.match_info["publish_id"], get_request_guard())
         return create_response()
 
     async def _end_publish(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "publish")
+        self._queues[name].release_lease(request.match_info["publish_id"])
         await self._catalog.end_publish(name, request.match_info["publish_id"], get_request_guard())
         return create_response()
 
@@ -143,7 +170,9 @@ class DatasetEndpoints:
         commit = await read_message(request, CommitRequest)
         guard = get_request_guard()
         replicate_manifest = partial(self._replicate_manifest, commit, guard)
-        return create_response(await self._catalog.commit_version(name, commit, replicate_manifest, guard))
+        result = await self._catalog.commit_version(name, commit, replicate_manifest, guard)
+        self._queues[name].release_lease(commit.publish_id)
+        return create_response(result)
 
     async def _replicate_manifest(self, commit: CommitRequest, guard: RequestGuard, dataset_id: str) -> None:
         """Return once a majority of the replicas each hold the whole manifest. The rest keep copying.

@@ -29,6 +29,7 @@ from pinch.server.metadata.metrics import collect_replica_metrics
 from pinch.server.metadata.monitor import Monitor
 from pinch.server.metadata.placement_endpoints import PlacementEndpoints
 from pinch.server.metadata.relay_endpoints import RelayEndpoints
+from pinch.server.metadata.replication_endpoints import ReplicationEndpoints
 from pinch.server.metadata.restores import UNCONFIRMED_PLACEMENT_KEY
 from pinch.server.metadata.run_endpoints import RunEndpoints
 from pinch.server.metadata.run_registry import RunRegistry
@@ -153,6 +154,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
             *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http, caches).get_routes(),
+            *ReplicationEndpoints(catalog, fence, monitor, auditor).get_routes(),
             *BackupEndpoints(store, settings.cluster_id).get_routes(),
             *tokens.get_routes(),
         ]

@@ -2,7 +2,7 @@
 
 Every write to a file advances its ctime. So the evidence is one stored time for each dataset, before which
 all files have been hashed since their last change, and in memory the status of the files hashed since then.
-Damage below the file system leaves a status as it is, so an append has every file hashed.
+Damage below the file system leaves a status as it is. The scrub finds it, and so does --verify-base.
 """
 
 import asyncio

@@ -13,6 +13,7 @@ from pinch.model.ownership import Placement
 from pinch.server.node.disk import DiskMonitor
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.reader import ChunkReader
+from pinch.server.storage.scrubber import ScrubPosition
 
 
 def collect_node_metrics(
@@ -37,10 +38,15 @@ def collect_node_metrics(
         yield Gauge("pinch_cache_used_bytes", "The slots that hold a block.", cache.store.used_bytes)
 
 
-def collect_storage_metrics(heartbeat: Heartbeat, placement: Placement) -> Iterator[Metric]:
+def collect_storage_metrics(
+    heartbeat: Heartbeat, placement: Placement, scrub: ScrubPosition
+) -> Iterator[Metric]:
     index = placement.member_indexes.get(heartbeat.name)
     is_full = heartbeat.disk_space == "full" or (index is not None and placement.members[index].is_full)
     yield Gauge("pinch_disk_full", "1 while the node lacks space for new chunks.", is_full)
+    yield Gauge(
+        "pinch_scrub_start_timestamp_seconds", "The start of the latest scrub pass.", scrub.started_at
+    )
     yield Gauge("pinch_reconciled_groups", "Groups that are complete here.", len(heartbeat.reconciled_groups))
     yield Gauge("pinch_damaged_groups", "Groups that may lack chunks here.", len(heartbeat.damaged_groups))
     yield Gauge(

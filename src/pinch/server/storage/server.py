@@ -127,7 +127,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
 
         metric_sources: list[MetricSource] = [
             partial(collect_node_metrics, disk, fence, reader, verifier),
-            lambda: collect_storage_metrics(reconciler.create_heartbeat(), fence.placement),
+            lambda: collect_storage_metrics(reconciler.create_heartbeat(), fence.placement, scrub_position),
         ]
         routes = [
             *endpoints.get_routes(),

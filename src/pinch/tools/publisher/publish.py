@@ -10,7 +10,6 @@
 A derived version (journal/appending.md) repeats these steps for its new pages whenever its base changes.
 """
 
-import asyncio
 import contextlib
 import os
 import socket
@@ -20,14 +19,13 @@ import uuid
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 import msgspec
 
 from pinch.common.config import ClientConfig
 from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
 from pinch.common.transport.client import decode_message
-from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.common.transport.tasks import capture_error
 from pinch.model.digest import ChunkReference, count_chunks
@@ -55,13 +53,11 @@ from pinch.tools.publisher.source import (
 from pinch.tools.publisher.spool import FileTable, PieceTable, open_spool
 from pinch.tools.publisher.transfer import ProgressCallback, Transfer
 from pinch.tools.publisher.uploader import Confirmation
+from pinch.tools.publisher.versions import VersionClient
 
 DEFAULT_TIMEOUT_SECONDS = 120.0
 COMMIT_TIMEOUT_SECONDS_PER_PAGE = 0.01
-MIN_CONFLICT_BACKOFF_SECONDS = 0.02
-MAX_CONFLICT_BACKOFF_SECONDS = 5
-
-T = TypeVar("T")
+MIN_LEASE_SECONDS = 1  # A publisher that dies with the lease delays the others by this much.
 
 
 class PublishResult(NamedTuple):
@@ -80,6 +76,7 @@ class PublishOptions(NamedTuple):
     provenance: Provenance | None = None
     allows_removal: bool = False
     removes_damaged: bool = False  # Also remove each inherited file that has a lost chunk.
+    verifies_base: bool = False  # The nodes first hash every file of the dataset.
     process_count: int | None = None
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
@@ -189,6 +186,7 @@ class _Publish:
         self._manifest = self._derived_writer or ManifestWriter(database)
         self._dataset_name = dataset_name
         self._dataset_path = f"/v1/datasets/{dataset_name}"
+        self._versions = VersionClient(pool.metadata, dataset_name, options.timeout_seconds)
         self._options = options
         self._timeout_seconds = options.timeout_seconds
         self._report_progress = options.report_progress
@@ -207,7 +205,7 @@ class _Publish:
         self._summary: ManifestSummary | None = None
         self._fetcher: ChunkFetcher | None = None
         self._pinned_base: Version | None = None
-        self._started_at = time.monotonic()
+        self._hashed_since = time.monotonic() if options.verifies_base else None
         self._inherited_epoch = 0  # The last in which the base's chunks were confirmed.
         self._previous_version: Version | None = None
         self._changes: ChangeSummary | None = None
@@ -231,7 +229,7 @@ class _Publish:
         # `cache` has an entry for this key if it lists every commit attempt of the registration.
         self._tracking_key = f"{self._registration_path} {self._first_number}"
         try:
-            await self._call_with_versions(self._check_versions)
+            await self._versions.call_with_versions(self._check_versions)
             damaged_paths = await self._remove_damaged_paths() if self._options.removes_damaged else []
             await self._transfer.upload_source(self._open_tree(self._origin) if self._origin else None)
             result = await self._commit_version()
@@ -291,36 +289,6 @@ class _Publish:
                     ):
                         break
 
-    async def _fetch_versions(self) -> list[Version]:
-        try:
-            body = await self._metadata.send_request(
-                "GET", f"{self._dataset_path}/versions", retry_seconds=self._timeout_seconds
-            )
-        except NotFoundError:
-            return []
-        return sorted(decode_message(body, list[Version]), key=lambda version: version.number)
-
-    async def _call_with_versions(self, function: Callable[[list[Version]], Awaitable[T]]) -> T:
-        """Repeat the call if it lacks the manifest of a version that was deleted and collected meanwhile."""
-        versions = await self._fetch_versions()
-        while True:
-            try:
-                return await function(versions)
-            except ChunkUnavailableError:
-                if versions == (versions := await self._fetch_versions()):
-                    raise
-
-    async def _find_version(self, versions: list[Version], name: str) -> Version:
-        """`name` is a number or a tag."""
-        if name.isdigit():
-            number: int | None = int(name)
-        else:
-            body = await self._metadata.send_request("GET", "/v1/tags", retry_seconds=self._timeout_seconds)
-            number = decode_message(body, dict[str, dict[str, int]]).get(self._dataset_name, {}).get(name)
-        if version := next((version for version in versions if version.number == number), None):
-            return version
-        raise NotFoundError(f"the version {self._dataset_name}@{name} does not exist")
-
     def _open_tree(self, version: Version) -> VersionTree:
         if self._fetcher is None:
             cluster_map = self._uploader.placement.cluster_map
@@ -348,7 +316,7 @@ class _Publish:
             return
         derivation = self._editor.derivation
         if derivation.base:
-            self._pinned_base, earlier = await self._find_version(versions, derivation.base), []
+            self._pinned_base, earlier = await self._versions.find_version(versions, derivation.base), []
             digests = {item.root.chunk.digest for item in versions if item.number >= self._first_number}
             for attempt in self._attempts:
                 if attempt.root_digest in digests:
@@ -365,7 +333,7 @@ class _Publish:
         if self._editor is None or base is None:
             return []
         self._report_progress("auditing the base", 0, 0)
-        lost_paths = await list_lost_paths(self._metadata, base, self._timeout_seconds, self._started_at)
+        lost_paths = await list_lost_paths(self._metadata, base, self._timeout_seconds, self._hashed_since)
         paths = sorted(filter(self._editor.is_inherited, lost_paths))
         derivation = self._editor.derivation
         self._editor.derivation = derivation._replace(removed_paths=derivation.removed_paths.union(paths))
@@ -494,7 +462,7 @@ class _Publish:
 
     async def _select_base(self, versions: list[Version]) -> Version | None:
         if self._pinned_base:
-            return await self._find_version(versions, str(self._pinned_base.number))
+            return await self._versions.find_version(versions, str(self._pinned_base.number))
         if self._derived_writer and self._origin and not versions:
             raise NotFoundError(f"the base {self._origin.label} was deleted during the publish")
         return versions[-1] if self._derived_writer and versions else None
@@ -519,24 +487,27 @@ class _Publish:
                         base,
                         self._derived_writer.is_inherited,
                         self._timeout_seconds,
-                        started_at=self._started_at,
+                        hashed_since=self._hashed_since,
                     )
                 except NotFoundError:
-                    if base in await self._fetch_versions():
+                    if base in await self._versions.fetch_versions():
                         raise
                     return None
                 if self._inherited_epoch != epoch:
                     await capture_error(self._uploader.refresh_placement())
 
+    async def _confirm_version(self, versions: list[Version]) -> tuple[ManifestSummary, int | None]:
+        return await self._save_manifest(versions), await self._confirm_chunks(self._base)
+
     async def _prepare_commit(self, nonce: str, versions: list[Version]) -> CommitRequest | Version | None:
         """Return the request, or the version that this tree already is, or None if the base was deleted."""
-        manifest = await self._save_manifest(versions)
-        if (epoch := await self._confirm_chunks(self._base)) is None:
+        manifest, epoch = await self._confirm_version(versions)
+        if epoch is None:
             return None
         self._report_progress("comparing with the latest version", 0, 0)
         if equal_version := await self._compare_with_latest(versions, manifest.root):
             # The confirmation may have taken long, and no commit will compare the latest version's number.
-            return equal_version if versions == await self._fetch_versions() else None
+            return equal_version if versions == await self._versions.fetch_versions() else None
         latest = self._previous_version
         return CommitRequest(
             *manifest,
@@ -551,11 +522,18 @@ class _Publish:
         )
 
     async def _commit_version(self) -> CommitResult:
-        await self._call_with_versions(self._save_manifest)
+        await self._versions.call_with_versions(self._save_manifest)
+        attempt_seconds = 0.0  # Of the last attempt that has lost a race, perhaps because its lease expired.
         await self._transfer.verify_source()
-        prepare_commit, conflict_count = partial(self._prepare_commit, uuid.uuid4().hex), 0
+        await self._versions.call_with_versions(self._confirm_version)  # An audit would outlast the lease.
+        prepare_commit = partial(self._prepare_commit, uuid.uuid4().hex)
         while True:
-            request = await self._call_with_versions(prepare_commit)
+            self._report_progress("waiting for other publishes", 0, 0)
+            await self._versions.acquire_lease(
+                self._registration_path, MIN_LEASE_SECONDS + 2 * attempt_seconds
+            )
+            started_at = time.monotonic()
+            request = await self._versions.call_with_versions(prepare_commit)
             if request is None:
                 continue
             self._options.check_commit()
@@ -581,15 +559,12 @@ class _Publish:
                 await self._uploader.refresh_placement()
             except ConflictError:
                 self._may_be_committed = False
-                # Without a backoff, n concurrent appends would derive n^2 / 2 manifests.
-                await asyncio.sleep(
-                    draw_backoff_seconds(
-                        MIN_CONFLICT_BACKOFF_SECONDS, conflict_count, MAX_CONFLICT_BACKOFF_SECONDS
-                    )
-                )
-                conflict_count += 1
+                attempt_seconds = time.monotonic() - started_at
                 # Registering rewrites the dataset's record, which would fail the others' transactions.
-                if any(item.number > (request.latest_number or 0) for item in await self._fetch_versions()):
+                if any(
+                    item.number > (request.latest_number or 0)
+                    for item in await self._versions.fetch_versions()
+                ):
                     continue
                 await self._register_publish()
                 if self._registration.placement.epoch > self._uploader.placement.epoch:

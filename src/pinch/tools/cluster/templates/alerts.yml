@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No audit has finished for an hour, so lost chunks would go unnoticed.
+      - alert: PinchScrubOverdue
+        expr: time() - pinch_scrub_start_timestamp_seconds > 14 * 86400
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has not scrubbed its disk in 14 days. Raise scrub_bytes_per_second."
       - alert: PinchCorruptChunks
         expr: pinch_quarantined_chunks > 0
         for: 30m
