@@ -12,14 +12,14 @@ building the manifest, confirming every chunk, and the metadata replicas' walk o
 - **Replicas.** One that has stored or verified the base lists its pages from the inner ones, about 1 in 300, and skips them.
   Any other walks the whole tree, so the first append after a restart can be slow.
 - **Collection.** The commit's transaction requires the base to exist. Every collection until then has kept its chunks.
-- **Inherited chunks.** Confirming 5 million one by one would follow the version's size. The publisher instead waits until no
-  placement group is under-replicated, and commits in that epoch. It also [waits for a new audit](bugs/bug-K1-append-inherits-damage.md), which the times below do not include.
+- **Inherited chunks.** Confirming 5 million one by one would follow the version's size. The publisher instead
+  [waits for a new audit](#inherited-chunks), which the table under "Times" does not include, and commits in that epoch.
 
 ## Conflicts
 
 | Option | Result |
 |---|---|
-| A lock for each dataset | Not built: a killed rig would block the others |
+| A lock for each dataset | Not built: a killed rig would block the others. [The queue](#the-commit-queue) only advises |
 | The replica merges | Not built: it would need the source's items and every conflict rule |
 | **Compare the latest number at the commit, and derive again** | Chosen. Chunks are uploaded once. Many small appends can delay one with very many files |
 
@@ -70,15 +70,49 @@ loopback with 4 storage nodes, at a load average of 10 to 45.
 
 These appends upload 49 and 89 kB of manifest pages more than a publish alone.
 
-## Waiting for repair
+## Inherited chunks
 
-An append waited until every placement group had two replicas. With repair at 1 MiB/s and 400 MiB in another dataset, an append of 2 bytes to a
-dataset of inline files waited for all of it. It now waits only for the groups in which its dataset has a data chunk, and took 1 s.
+Every append first had the nodes hash the whole dataset: 1 to 2.5 hours for 20 TB on 16 nodes. That pass proves little, since a file can rot while it runs, and an append adds no risk
+to the base's own files. It is now `--verify-base`. The inspection stays: one `stat` for each file, and a hash of those that have changed. A verifying audit has its own task on the replica,
+since appends would otherwise wait hours for the shared one.
+
+Measured over loopback with 4 nodes on ext4, at a load of 28 to 56, with the inodes in the page cache:
+
+| | Seconds |
+|---|---|
+| 1 MB alone | 0.92, 0.98, 1.04 |
+| 1 MB appended to 200,000 chunks, 100,000 files on each node | 2.65, 3.17, 3.12 |
+| 1 GB appended to a synthetic manifest of 5 million chunks (20 TB), which are all one file | 3.80, 4.87, 5.70 |
+
+So the audit costs 20 µs for each file of a node. 20 TB on 16 nodes are 625,000 files each: **17 to 19 s for 1 GB, extrapolated.** Cold inodes on hard disks would take much longer.
+
+### Waiting for repair
 
 | Option | Result |
 |---|---|
-| Rely on the audit alone | Not built. An audit can take minutes, and misses a node that dies after it was listed. It also reports a chunk as lost while both holders are merely down |
-| Wait for the groups of manifest pages too | Not built. With 4 nodes, half of all small datasets would wait, for a page that 2 or 3 metadata replicas also hold |
-| **Wait for the groups of the dataset's data chunks** | Chosen. The auditor's index has them. If a manifest is unreadable, all groups count |
+| Wait until every placement group has two replicas | An append of 2 bytes to a dataset of inline files waited for another dataset's 400 MiB |
+| Wait for the groups of the dataset's data chunks | That append took 1 s. But it waited for the chunks of other versions, of removed files and of other datasets in those groups, and for every restarted node's reconciliation |
+| **Rely on the audit** | Chosen. It counts exactly the files of the inherited chunks |
 
-A large dataset has chunks in every group, so it still waits for the whole repair.
+The audit had been rejected for two reasons. It misses a node that dies after it was listed: each poll now probes the nodes, and an audit is outdated once a node has gone or has gained a damaged group.
+The epoch cannot serve for that, since a migration changes it faster than a large audit ends. And it reports a chunk as lost while both holders are merely down: a loss is final only if no damaged chunk's group awaits repair.
+
+The wait used to restart with each repaired group, so it could last for hours without a word. It now prints a notice and ends after `--timeout`. Repair does not yet prefer the chunks that a publisher waits for.
+
+## The commit queue
+
+Each lost race derived the manifest again, downloaded all versions, and backed off. Of 256 concurrent appends, 19 committed in 100 s on 2 cores.
+
+A publisher now takes a lease from a queue in the replica's memory before its last derivation. The transaction's comparison is unchanged, so the queue needs no durability and no agreement among replicas.
+A waiter whose connection has closed is skipped. A lease lasts 1 s, so that is what a killed or paused holder costs. A publisher that loses a race asks for twice its attempt's time more, up to 60 s,
+so that small appends cannot starve a large one. Renewals were not built: a long derivation blocks the event loop that would send them. Only new versions are downloaded, under a digest of the known ones.
+
+`python -m benchmarks.cluster.concurrent_appends DIRECTORY 16 64 256`, 32 cores at a load of 30 to 75, ext4, 3 replicas:
+
+| Appends | Seconds | The replicas' CPU s |
+|---|---|---|
+| 16 | 3.4 | 4.8 |
+| 64 | 7.7 | 25 |
+| 256 | 48.9, 37.1 | 153, 128 |
+
+The replicas' cost for each append grows with the number of versions, probably because each change of the dataset's record makes a replica read all versions again. Reading only new ones needs a record of deletions, and was not built.
