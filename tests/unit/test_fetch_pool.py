@@ -68,8 +68,8 @@ def test_slot_stays_reserved_until_its_writer_confirms_the_cancellation_or_exits
         origin = SimpleNamespace(
             dataset_id="0" * 32, capability="", cluster_map=ClusterMap(1, nodes, OWNER_PAIR.pack(0, 1))
         )
-        receiver = SimpleNamespace(is_awaited=lambda _: False, abandon_block=lambda _: is_abandoned.set())
-        transfer = Transfer(origin, create_chunk_reference(b"x"), {0}, receiver, True, slots={0: 0})
+        receiver = SimpleNamespace(is_awaited=lambda _: False, abandon_blocks=lambda _: is_abandoned.set())
+        transfer = Transfer(origin, create_chunk_reference(b"x"), range(1), receiver, True, slots=[0])
         fetcher = Fetcher(ssl.create_default_context(), math.inf, 1, None, processes)
         try:
             fetcher.start_transfer(transfer)

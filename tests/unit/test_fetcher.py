@@ -17,14 +17,14 @@ def test_every_replica_is_asked_before_the_stall_timeout_despite_a_high_latency_
             dataset_id="0" * 32, capability="", cluster_map=ClusterMap(1, nodes, OWNER_PAIR.pack(0, 1))
         )
         receiver = SimpleNamespace(
-            is_awaited=lambda index: True,
-            abandon_block=lambda index: None,
-            write_block=None,
+            is_awaited=lambda indexes: True,
+            abandon_blocks=lambda indexes: None,
+            get_views=lambda indexes: [memoryview(bytearray(1))],
             report_stall=lambda errors, is_final: final_errors.set_result(errors),
         )
         fetcher = Fetcher(ssl.create_default_context(), 1, 16, None)
         fetcher._hedging.latency_seconds = MAX_LATENCY_SECONDS
-        fetcher.start_transfer(Transfer(origin, create_chunk_reference(b"x"), {0}, receiver, True))
+        fetcher.start_transfer(Transfer(origin, create_chunk_reference(b"x"), range(1), receiver, True))
         return await final_errors
 
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:

@@ -60,8 +60,8 @@ class Run:
     async def deliver_pages(self):
         while self.transfers:
             transfer = self.transfers.pop(0)
-            transfer.receiver.write_block(0, self.pages[transfer.chunk])
-            transfer.receiver.complete_blocks([0], b"")
+            transfer.receiver.get_views(range(1))[0][:] = self.pages[transfer.chunk]
+            transfer.receiver.complete_blocks(range(1), b"")
             await asyncio.sleep(0)
 
     async def call_for_reader(self, session, query, argument):

@@ -54,13 +54,13 @@ def start_read(fetcher, origin, chunk, is_awaited=True):
     """Return a future of whether the block has arrived."""
     future = asyncio.get_running_loop().create_future()
     receiver = SimpleNamespace(
-        is_awaited=lambda index: is_awaited,
-        write_block=lambda index, block: None,
+        is_awaited=lambda indexes: is_awaited,
+        get_views=lambda indexes: [memoryview(bytearray(BLOCK_BYTES))],
         complete_blocks=lambda indexes, table: future.set_result(True),
-        abandon_block=lambda index: future.set_result(False),
+        abandon_blocks=lambda indexes: future.set_result(False),
         report_stall=lambda errors, is_final: None,
     )
-    fetcher.start_transfer(Transfer(origin, chunk, {0}, receiver, is_awaited))
+    fetcher.start_transfer(Transfer(origin, chunk, range(1), receiver, is_awaited))
     return future
 
 

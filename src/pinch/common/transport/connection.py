@@ -1,8 +1,8 @@
 """The worker's HTTP/1.1 client: one connection that pipelines requests and streams responses.
 
-Pipelining keeps a single connection to each node busy, and so keeps its congestion window open. The socket
-is read directly into one small buffer: asyncio's TLS transport copies each byte three more times and keeps
-over 256 KiB for every connection.
+Pipelining keeps a single connection to each node busy, and so keeps its congestion window open. A body is
+received directly into its handler's memory: asyncio's TLS transport copies each byte three more times and
+keeps over 256 KiB for every connection.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 import httptools
 
@@ -26,11 +26,13 @@ from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.sockets import open_socket, wait_for_socket
 from pinch.common.transport.tls import create_pinning_context, requires_tls
 
+if TYPE_CHECKING:
+    from pinch.common.transport.tls_socket import TlsSocket
+
 MAX_HEAD_BYTES = 16 << 10
-MAX_PART_BYTES = 64 << 10
-# Every read has room for a whole TLS record, so none stays inside OpenSSL, where the event loop misses it.
 TLS_RECORD_BYTES = 16 << 10
-BUFFER_BYTES = MAX_PART_BYTES + 2 * TLS_RECORD_BYTES
+HEAD_READ_BYTES = 4 << 10  # What follows a head in this buffer is copied to the handler.
+MAX_READ_BYTES = 320 << 10  # A handler gets the bytes while they are in the CPU's cache.
 BYTES_PER_EVENT = 512 << 10
 TCP_INFO_MIN_RTT = slice(148, 152)  # In microseconds.
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -38,19 +40,22 @@ WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 # A TLS handshake takes 3 ms of CPU time, without the interpreter lock.
 _handshake_threads = FallbackExecutor(3)
 _get_pinning_context = functools.cache(create_pinning_context)
+DISCARD_BUFFER = memoryview(bytearray(64 << 10))  # Nothing reads it.
 
 
 class ResponseHandler(Protocol):
     """Gets the head, the body in parts, and exactly one of `finish` and `fail`.
 
-    `start` and `receive` return the size of the next part, at most MAX_PART_BYTES. Only the last part of
-    a body can be shorter. Both may raise ResponseError to close the connection.
+    `start` and `receive` may raise ResponseError to close the connection.
     """
 
-    def start(self, head: "Head") -> int: ...
+    def start(self, head: "Head") -> None: ...
 
-    def receive(self, part: memoryview) -> int:
-        """`part` is valid only during the call."""
+    def get_buffer(self) -> memoryview:
+        """Return room for at least the body's next byte. It is written only before this event ends."""
+
+    def receive(self, byte_count: int) -> None:
+        """The first `byte_count` bytes of the last buffer continue the body."""
 
     def finish(self) -> None: ...
 
@@ -62,8 +67,9 @@ class ResponseError(Exception):
 
 
 class Head:
-    def __init__(self, data: memoryview) -> None:
+    def __init__(self, data: bytes) -> None:
         self.length = 0
+        self.skip_count = 0  # How many earlier requests the response has overtaken.
         self.retry_after_seconds = 0.0
         parser = httptools.HttpResponseParser(self)
         try:
@@ -77,6 +83,22 @@ class Head:
             self.length = int(value)
         elif name.lower() == b"retry-after":
             self.retry_after_seconds = float(value)
+        elif name.lower() == b"pinch-skip":
+            self.skip_count = int(value)
+
+
+_parse_head = functools.lru_cache(32)(Head)  # Responses of equal length have equal heads.
+
+
+def wrap_socket(
+    connection: socket.socket, context: ssl.SSLContext, host: str, is_bulk: bool
+) -> "ssl.SSLSocket | TlsSocket":
+    if is_bulk:
+        from pinch.common.transport import tls_socket  # It takes 8 ms and 1.6 MB.
+
+        if tls_socket.IS_SUPPORTED:
+            return tls_socket.TlsSocket(connection, context, host)
+    return context.wrap_socket(connection, server_hostname=host, do_handshake_on_connect=False)
 
 
 class Connection:
@@ -86,11 +108,13 @@ class Connection:
         tls_context: ssl.SSLContext,
         fingerprint: bytes = b"",
         get_socket: Callable[[], socket.socket] | None = None,
+        is_bulk: bool = False,
     ) -> None:
         """With `fingerprint`, TLS is always on, and the server's certificate must have that SHA-256.
 
         `address` may state the fingerprint instead, as HOST:PORT#HEX.
         `get_socket` is called in a thread, and returns a socket whose handshakes are complete.
+        `is_bulk` selects the TLS client that costs less for each byte.
         """
         self.address, _, fingerprint_hex = address.partition("#")
         fingerprint = fingerprint or bytes.fromhex(fingerprint_hex)
@@ -104,13 +128,16 @@ class Connection:
         self.last_data_time = 0.0  # When bytes of a response with status 200 last arrived.
         self._status = 0  # Of the last head.
         self._loop = asyncio.get_running_loop()
-        self._socket: socket.socket | None = None
+        self._is_bulk = is_bulk
+        self._socket: socket.socket | TlsSocket | None = None
+        self._has_pending_input: Callable[[], object] = lambda: (
+            False
+        )  # Inside OpenSSL, where epoll misses it.
         self._handshake_lock = threading.Lock()  # Keeps the descriptor open while a thread uses it.
         self._unsent = bytearray()
-        self._buffer = bytearray()
-        self._start = self._end = 0  # The received bytes in the buffer that no handler has seen.
+        self._head_buffer = memoryview(bytearray(HEAD_READ_BYTES))
+        self._partial_head = b""
         self._body_bytes = 0  # What remains of the current body. 0 while a head is expected.
-        self._part_bytes = 0
         self._connecting = self._loop.create_task(self._connect(tls_context, fingerprint, get_socket))
 
     def send(
@@ -160,25 +187,25 @@ class Connection:
     ) -> None:
         try:
             host, port = parse_address(self.address)
-            self._socket = await (asyncio.to_thread(get_socket) if get_socket else open_socket(host, port))
-            self.connect_seconds = get_round_trip_seconds(self._socket)
-            self.local_host = self._socket.getsockname()[0]
+            connection = await (asyncio.to_thread(get_socket) if get_socket else open_socket(host, port))
+            self._socket = connection
+            self.connect_seconds = get_round_trip_seconds(connection)
+            self.local_host = connection.getsockname()[0]
             if not get_socket and (fingerprint or requires_tls(host)):
                 # A certificate with a known fingerprint is self-signed, so the cluster's CA would reject it.
                 context = _get_pinning_context() if fingerprint else tls_context
-                self._socket = context.wrap_socket(
-                    self._socket, server_hostname=host, do_handshake_on_connect=False
-                )
+                self._socket = wrap_socket(connection, context, host, self._is_bulk)
                 await self._complete_handshake(self._socket, fingerprint)
         except (OSError, ValueError, UsageError) as error:
             self.close(describe_error(error))
             return
+        self._has_pending_input = getattr(self._socket, "pending", self._has_pending_input)
         self.is_connected = True
         self.last_activity = time.monotonic()
         self._loop.add_reader(self._socket.fileno(), self._read, self._socket)
         self._write(False)
 
-    async def _complete_handshake(self, connection: ssl.SSLSocket, fingerprint: bytes) -> None:
+    async def _complete_handshake(self, connection: "ssl.SSLSocket | TlsSocket", fingerprint: bytes) -> None:
         self.last_activity = time.monotonic()
         while True:
             try:
@@ -192,7 +219,7 @@ class Connection:
             if hashlib.sha256(connection.getpeercert(True) or b"").digest() != fingerprint:
                 raise ValueError("the certificate does not match its fingerprint")
 
-    def _advance_handshake(self, connection: ssl.SSLSocket) -> None:
+    def _advance_handshake(self, connection: "ssl.SSLSocket | TlsSocket") -> None:
         with self._handshake_lock:
             connection.do_handshake()
 
@@ -211,23 +238,27 @@ class Connection:
             if is_waiting:
                 self._loop.remove_writer(self._socket.fileno())
 
-    def _read(self, connection: socket.socket) -> None:
+    def _read(self, connection: "socket.socket | TlsSocket") -> None:
         self.last_activity = time.monotonic()
-        if not self._buffer:
-            self._buffer = bytearray(BUFFER_BYTES)
-        view = memoryview(self._buffer)
         total_bytes = 0
         try:
-            while total_bytes < BYTES_PER_EVENT:
-                count = connection.recv_into(view[self._end :])
-                if not count:
+            while True:
+                if self._body_bytes:
+                    view = self.handlers[0].get_buffer()[: min(self._body_bytes, MAX_READ_BYTES)]
+                else:
+                    view = self._head_buffer
+                if not (count := connection.recv_into(view)):
                     raise ResponseError("connection closed")
                 total_bytes += count
-                self._end += count
-                if self._end - self._start >= self._part_bytes:
-                    self._consume_buffer(view)
-                    if not self.handlers:
-                        break
+                if self._body_bytes:
+                    self._advance_body(count)
+                else:
+                    self._consume_data(self._partial_head + view[:count])
+                # After a short read the socket is probably empty, and epoll reports it if it is not.
+                is_short = count < len(view) and count != TLS_RECORD_BYTES  # `ssl` returns single records.
+                is_drained = is_short or total_bytes >= BYTES_PER_EVENT or not self.handlers
+                if self.is_closed or (is_drained and not self._has_pending_input()):
+                    break
         except WOULD_BLOCK:
             pass
         except (OSError, ResponseError) as error:
@@ -235,37 +266,45 @@ class Connection:
         self.received_bytes += total_bytes
         if total_bytes and self._status == 200:
             self.last_data_time = self.last_activity
-        if not self.handlers:
-            self._buffer = bytearray()
 
-    def _consume_buffer(self, view: memoryview) -> None:
-        start, end = self._start, self._end
-        while start < end:
+    def _advance_body(self, byte_count: int) -> None:
+        self._body_bytes -= byte_count
+        self.handlers[0].receive(byte_count)
+        if not (self._body_bytes or self.is_closed):
+            self.handlers.popleft().finish()
+
+    def _consume_data(self, data: bytes) -> None:
+        """`data` starts with a head, and may continue with any number of bodies and heads."""
+        self._partial_head, start = b"", 0
+        while start < len(data):
             if not self.handlers:
                 raise ResponseError("response without a request")
             if self._body_bytes:
-                if end - start < self._part_bytes:
-                    break
-                stop = start + self._part_bytes
-                self._body_bytes -= self._part_bytes
-                part_bytes = self.handlers[0].receive(view[start:stop])
+                view = self.handlers[0].get_buffer()
+                count = min(len(view), self._body_bytes, len(data) - start)
+                view[:count] = data[start : start + count]
+                start += count
+                self._advance_body(count)
+            elif (stop := data.find(b"\r\n\r\n", start) + 4) >= 4:
+                self._start_response(_parse_head(data[start:stop]))
+                start = stop
+            elif len(data) - start > MAX_HEAD_BYTES:
+                raise ResponseError(f"response head exceeds {MAX_HEAD_BYTES} bytes")
             else:
-                stop = self._buffer.find(b"\r\n\r\n", start, end) + 4
-                if stop < 4:
-                    if end - start > MAX_HEAD_BYTES:
-                        raise ResponseError(f"response head exceeds {MAX_HEAD_BYTES} bytes")
-                    break
-                head = Head(view[start:stop])
-                self._status, self._body_bytes = head.status, head.length
-                part_bytes = self.handlers[0].start(head)
-            start = stop
-            self._part_bytes = min(part_bytes, self._body_bytes)
-            if not self._body_bytes:
-                self.handlers.popleft().finish()
-        if start == end or start + (self._part_bytes or MAX_HEAD_BYTES) + TLS_RECORD_BYTES > BUFFER_BYTES:
-            view[: end - start] = view[start:end]
-            start, end = 0, end - start
-        self._start, self._end = start, end
+                self._partial_head = data[start:]
+                return
+
+    def _start_response(self, head: Head) -> None:
+        if head.skip_count:
+            if not 0 < head.skip_count < len(self.handlers):
+                raise ResponseError(f"response skips {head.skip_count} of {len(self.handlers)} requests")
+            handler = self.handlers[head.skip_count]
+            del self.handlers[head.skip_count]
+            self.handlers.appendleft(handler)
+        self._status, self._body_bytes = head.status, head.length
+        self.handlers[0].start(head)
+        if not head.length:
+            self.handlers.popleft().finish()
 
 
 class BufferedResponse:
@@ -276,17 +315,22 @@ class BufferedResponse:
         self._max_bytes = max_bytes
         self.retry_after_seconds = 0.0
         self._status = 0
+        self._length = 0
         self._body = bytearray()
+        self._received_bytes = 0
 
-    def start(self, head: Head) -> int:
+    def start(self, head: Head) -> None:
         if head.length > self._max_bytes:
             raise ResponseError(f"response has {head.length} bytes; the limit is {self._max_bytes}")
         self._status, self.retry_after_seconds = head.status, head.retry_after_seconds
-        return MAX_PART_BYTES
+        self._length = head.length
 
-    def receive(self, part: memoryview) -> int:
-        self._body += part
-        return MAX_PART_BYTES
+    def get_buffer(self) -> memoryview:
+        self._body = self._body or bytearray(self._length)
+        return memoryview(self._body)[self._received_bytes :]
+
+    def receive(self, byte_count: int) -> None:
+        self._received_bytes += byte_count
 
     def finish(self) -> None:
         if not self.future.done():
@@ -298,8 +342,8 @@ class BufferedResponse:
 
 
 class DiscardedResponse(BufferedResponse):
-    def receive(self, part: memoryview) -> int:
-        return MAX_PART_BYTES
+    def get_buffer(self) -> memoryview:
+        return DISCARD_BUFFER
 
 
 def get_round_trip_seconds(connection: socket.socket) -> float:

@@ -5,11 +5,15 @@ import contextlib
 import socket
 import ssl
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from pinch.common.transport.connection_race import ConnectionRace
 
 Result = TypeVar("Result")
+
+
+class HasDescriptor(Protocol):
+    def fileno(self) -> int: ...
 
 
 async def open_socket(host: str, port: int) -> socket.socket:
@@ -28,7 +32,7 @@ async def open_socket(host: str, port: int) -> socket.socket:
     return connection
 
 
-async def wait_for_socket(connection: socket.socket, is_writing: bool) -> None:
+async def wait_for_socket(connection: HasDescriptor, is_writing: bool) -> None:
     loop, is_ready, descriptor = asyncio.get_running_loop(), asyncio.Event(), connection.fileno()
     (loop.add_writer if is_writing else loop.add_reader)(descriptor, is_ready.set)
     try:

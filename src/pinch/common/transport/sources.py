@@ -62,7 +62,9 @@ class SourcePool:
         self._connections.pop(source, None)
         if source.connection is None or source.connection.is_closed:
             self._close_idle_connections()
-            source.connection = Connection(source.address, self._tls_context, source.fingerprint)
+            source.connection = Connection(
+                source.address, self._tls_context, source.fingerprint, is_bulk=True
+            )
         self._connections[source] = source.connection
         return source.connection
 

@@ -36,27 +36,27 @@ class Registration(NamedTuple):
 
 
 class _ChunkReceiver:
-    def __init__(self, origin: "ChunkFetcher", chunk: ChunkReference, extra_addresses: list[str]) -> None:
+    def __init__(
+        self, fetcher: Fetcher, origin: "ChunkFetcher", chunk: ChunkReference, extra_addresses: list[str]
+    ) -> None:
         self.data = bytearray(chunk.size)
-        block_indexes = set(range(count_blocks(chunk.size)))
-        self.transfer = Transfer(origin, chunk, block_indexes, self, True, extra_addresses)
+        self.transfer = Transfer(origin, chunk, range(count_blocks(chunk.size)), self, True, extra_addresses)
         self.is_complete: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        self._origin = origin
+        self._fetcher = fetcher
 
-    def write_block(self, block_index: int, block: memoryview) -> None:
-        self._origin.progress_time = time.monotonic()
-        self.data[block_index * BLOCK_BYTES : (block_index + 1) * BLOCK_BYTES] = block
+    def get_views(self, indexes: range) -> list[memoryview]:
+        return [memoryview(self.data)[indexes.start * BLOCK_BYTES :]]
 
-    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
+    def complete_blocks(self, indexes: range, block_table: bytes) -> None:
         if not (self.transfer.missing_indexes or self.is_complete.done()):
             self.is_complete.set_result(True)
 
-    def is_awaited(self, block_index: int) -> bool:
+    def is_awaited(self, indexes: range) -> bool:
         """A request that only waits behind others for the link must neither be hedged nor time out."""
-        is_link_busy = time.monotonic() - self._origin.progress_time < IDLE_SECONDS
+        is_link_busy = time.monotonic() - self._fetcher.progress_time < IDLE_SECONDS
         return not (self.is_complete.done() or (is_link_busy and self.transfer.active_sources))
 
-    def abandon_block(self, block_index: int) -> None:
+    def abandon_blocks(self, indexes: range) -> None:
         if not self.is_complete.done():
             self.is_complete.set_result(False)
 
@@ -75,7 +75,7 @@ class ChunkFetcher:
         self.cluster_map = registration.admission.cluster_map
         self._user_metadata = metadata
         self._metadata = MetadataClient(metadata.http.with_token(self.capability), metadata.addresses)
-        self.progress_time = self._renewed_at = time.monotonic()
+        self._renewed_at = time.monotonic()
         self._fetch_count = 0
         self._map_task: asyncio.Task[None] | None = None
 
@@ -117,8 +117,10 @@ class ChunkFetcher:
     async def fetch_chunk(self, chunk: ChunkReference, path: bytes | None, chunk_index: int = 0) -> bytearray:
         """Return the verified data. A manifest page has no path."""
         await self.get_http_client()
-        receiver = _ChunkReceiver(self, chunk, self._metadata.addresses if path is None else [])
-        self.progress_time = time.monotonic()
+        receiver = _ChunkReceiver(
+            self._fetcher, self, chunk, self._metadata.addresses if path is None else []
+        )
+        self._fetcher.progress_time = time.monotonic()
         self._fetcher.start_transfer(receiver.transfer)
         self._fetch_count += 1
         try:

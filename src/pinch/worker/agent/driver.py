@@ -13,7 +13,7 @@ from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply,
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.session import Services, Session
-from pinch.worker.fetch.response import get_block_digest
+from pinch.worker.fetch.response import get_digests
 from pinch.worker.fetch.transfer import Transfer
 from pinch.worker.ipc.messages import MissingChunk
 
@@ -53,42 +53,56 @@ class BlockReceiver:
 
     def __init__(self, driver: "Driver", session: Session, fetch: Fetch) -> None:
         self.location = locate_block(session, fetch.first_key)
+        self.chunk = self.location[2]
+        self.dataset_id = session.dataset_id
         self._driver = driver
         self._session = session
-        first_index = fetch.first_key % BLOCKS_PER_CHUNK
-        self.slots = dict(enumerate(fetch.slots, first_index))
-        self._chunk_key = fetch.first_key - first_index
+        self._is_demand = fetch.is_demand
+        self._slots = fetch.slots
+        self.indexes = range(start := fetch.first_key % BLOCKS_PER_CHUNK, start + len(fetch.slots))
+        self._chunk_key = fetch.first_key - start
 
-    def write_block(self, block_index: int, block: memoryview) -> None:
-        self._driver.arena.memory.fill_slot(self.slots[block_index], block)
+    def get_keys(self, indexes: range) -> range:
+        return range(self._chunk_key + indexes.start, self._chunk_key + indexes.stop)
 
-    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
-        chunk, shared_cache = self.location[2], self._driver.shared_cache
-        for index in block_indexes:
-            digest = get_block_digest(block_table, index)
-            length = min(BLOCK_BYTES, chunk.size - index * BLOCK_BYTES)
-            self._driver.services.record.bytes_fetched += length
-            self.publish_block(index, digest, length, length)
-            if shared_cache is not None:
-                name = self._session.dataset_id, chunk.digest, index
-                shared_cache.add_block(name, digest, self._chunk_key + index, self.slots[index])
+    def get_slots(self, indexes: range) -> list[int]:
+        return self._slots[indexes.start - self.indexes.start : indexes.stop - self.indexes.start]
 
-    def publish_block(self, block_index: int, digest: bytes, length: int, fetched_bytes: int = 0) -> None:
-        key, services = self._chunk_key + block_index, self._driver.services
-        self._driver.arena.publish_extent(key, [self.slots[block_index]], digest, length)
-        if services.scheduler.complete_blocks(range(key, key + 1), fetched_bytes):
+    def start_transfers(self, indexes: range) -> None:
+        max_blocks = DEMAND_TRANSFER_BLOCKS if self._is_demand else PREFETCH_TRANSFER_BLOCKS
+        min_count = 2 if self._is_demand and len(indexes) >= MIN_SPLIT_BLOCKS else 1
+        block_count = -(-len(indexes) // max(-(-len(indexes) // max_blocks), min_count))
+        for start in range(0, len(indexes), block_count):
+            part = indexes[start : start + block_count]
+            self._driver.services.fetcher.start_transfer(
+                Transfer(self._session, self.chunk, part, self, self._is_demand, [], self.get_slots(part))
+            )
+
+    def get_views(self, indexes: range) -> list[memoryview]:
+        memory, slots = self._driver.arena.memory, self.get_slots(indexes)
+        memory.prepare_slots(slots)
+        return memory.get_views(slots)
+
+    def complete_blocks(self, indexes: range, block_table: bytes) -> None:
+        digests = get_digests(block_table, indexes)
+        self._driver.services.record.bytes_fetched += self.publish_blocks(indexes, digests, is_fetched=True)
+        if (shared_cache := self._driver.shared_cache) is not None:
+            shared_cache.add_blocks(self, indexes, block_table)
+
+    def publish_blocks(self, indexes: range, digests: bytes, is_fetched: bool) -> int:
+        """Show verified blocks to readers, and return their size in bytes."""
+        keys, services = self.get_keys(indexes), self._driver.services
+        byte_count = min(indexes.stop * BLOCK_BYTES, self.chunk.size) - indexes.start * BLOCK_BYTES
+        self._driver.arena.publish_extent(keys.start, self.get_slots(indexes), digests, byte_count)
+        if services.scheduler.complete_blocks(keys, byte_count if is_fetched else 0):
             services.schedule_step()
+        return byte_count
 
-    def get_block_view(self, block_index: int) -> memoryview:
-        return self._driver.arena.memory.get_slot_view(self.slots[block_index])
+    def is_awaited(self, indexes: range) -> bool:
+        return self._driver.services.scheduler.is_awaited(self.get_keys(indexes))
 
-    def is_awaited(self, block_index: int) -> bool:
-        key = self._chunk_key + block_index
-        return self._driver.services.scheduler.is_awaited(range(key, key + 1))
-
-    def abandon_block(self, block_index: int) -> None:
-        key = self._chunk_key + block_index
-        self._driver.services.scheduler.fail_blocks(range(key, key + 1))
+    def abandon_blocks(self, indexes: range) -> None:
+        self._driver.services.scheduler.fail_blocks(self.get_keys(indexes))
         self._driver.services.schedule_step()
 
     def report_stall(self, errors: dict[str, str], is_final: bool) -> None:
@@ -186,31 +200,15 @@ class Driver:
                 lambda: self.services.scheduler.is_awaited(keys),
             )
             return
-        file, _, chunk = receiver.location
-        session.fetched_blocks.add_blocks(keys, file.entry.size)
+        session.fetched_blocks.add_blocks(keys, receiver.location[0].entry.size)
         if session.fetched_blocks.size > session.max_fetch_bytes:
             self._update_guard()
         if fetch.is_demand and session.warmer is not None:
             session.warmer.note_miss()
-        max_blocks = DEMAND_TRANSFER_BLOCKS if fetch.is_demand else PREFETCH_TRANSFER_BLOCKS
-        transfer_count = -(-len(keys) // max_blocks)
-        size = -(-len(keys) // max(transfer_count, 1 + (fetch.is_demand and len(keys) >= MIN_SPLIT_BLOCKS)))
-        for start in range(0, len(keys), size):
-            indexes = {key % BLOCKS_PER_CHUNK for key in keys[start : start + size]}
-            transfer = Transfer(
-                session,
-                chunk,
-                indexes,
-                receiver,
-                fetch.is_demand,
-                [],
-                receiver.get_block_view,
-                receiver.slots,
-            )
-            if self.shared_cache is None:
-                self.services.fetcher.start_transfer(transfer)
-            else:
-                self.shared_cache.start_transfer(transfer, receiver.publish_block)
+        if self.shared_cache is None:
+            receiver.start_transfers(receiver.indexes)
+        else:
+            self.shared_cache.start_fetch(receiver)
 
     async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
         for keys, is_verified in await disk.load_extents(loads):

@@ -10,7 +10,13 @@ from itertools import chain, pairwise
 
 from pinch.common.errors import FormatError
 from pinch.model.digest import ChunkReference, create_chunk_reference
-from pinch.model.manifest import INLINE_PREFIX, MAX_PAGE_BYTES, Page, PageMissingError, decode_page
+from pinch.model.manifest import (
+    INLINE_PREFIX,
+    MAX_PAGE_BYTES,
+    Page,
+    PageMissingError,
+    decode_page,
+)
 from pinch.model.protocol import Admission
 from pinch.policy.scheduler.limit import BlockSet
 from pinch.worker.agent.page_cache import PageCache
@@ -39,18 +45,18 @@ class PageLoad:
         self.chunk = chunk
         self.callbacks: list[Callable[[], None]] = []
         self.conditions: list[Callable[[], bool]] = []
-        self._data = b""
+        self._data = bytearray(min(chunk.size, MAX_PAGE_BYTES))
 
-    def write_block(self, block_index: int, block: memoryview) -> None:
-        self._data = bytes(block)
+    def get_views(self, indexes: range) -> list[memoryview]:
+        return [memoryview(self._data)]
 
-    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
-        self.store.add_page(self, self._data)
+    def complete_blocks(self, indexes: range, block_table: bytes) -> None:
+        self.store.add_page(self, bytes(self._data))
 
-    def is_awaited(self, block_index: int) -> bool:
+    def is_awaited(self, indexes: range) -> bool:
         return any(condition() for condition in self.conditions)
 
-    def abandon_block(self, block_index: int) -> None:
+    def abandon_blocks(self, indexes: range) -> None:
         asyncio.get_running_loop().call_later(RETRY_SECONDS, self.store.retry_load, self)
 
     def report_stall(self, errors: dict[str, str], is_final: bool) -> None:
@@ -230,7 +236,7 @@ class PageStore:
 
     def _start_transfer(self, load: PageLoad) -> None:
         self._fetcher.start_transfer(
-            Transfer(self._origin, load.chunk, {0}, load, True, self._metadata_addresses)
+            Transfer(self._origin, load.chunk, range(1), load, True, self._metadata_addresses)
         )
 
     def add_page(self, load: PageLoad, data: bytes) -> None:

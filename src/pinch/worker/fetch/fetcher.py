@@ -29,7 +29,7 @@ from pinch.model.placement import ClusterMap
 from pinch.policy.routing.hedging import HedgePolicy
 from pinch.policy.routing.router import COLD_CONNECTION_BLOCKS, Route, Router
 from pinch.worker.fetch.pool import ProcessPool
-from pinch.worker.fetch.response import Destination, Outcome
+from pinch.worker.fetch.response import PROGRESS_BLOCKS, Destination, Outcome
 from pinch.worker.fetch.sharing import Sharing
 from pinch.worker.fetch.tier_settings import create_tier, read_site
 from pinch.worker.fetch.transfer import Attempt, Transfer
@@ -77,6 +77,7 @@ class Fetcher:
         self._retry_times: dict[Transfer, float] = {}
         self._hedging = HedgePolicy()
         self._check_time: float | None = None
+        self.progress_time = 0.0  # When a block was last verified.
 
     def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
         """Connect to the caches, or to every node of a small cluster, while the analysis starts."""
@@ -108,7 +109,7 @@ class Fetcher:
             is_avoided = source.avoid_until > now and not is_last_cache
             if not (source in transfer.tried_sources or is_avoided or is_paused):
                 return Route(source, is_cached=not holder.fingerprint, ticket=holder.ticket)
-        block_count = max(transfer.missing_indexes) - min(transfer.missing_indexes) + 1
+        block_count = len(transfer.missing_indexes)
         return self._router.choose_route(
             transfer.origin.cluster_map,
             transfer.chunk.digest,
@@ -162,10 +163,30 @@ class Fetcher:
             transfer.destination.send_request(route.source, request, token, headers, on_outcome)
 
     def _create_destination(self, transfer: Transfer, source: Source) -> "Destination | RemoteDestination":
+        indexes, on_progress = transfer.missing_indexes, functools.partial(self._record_progress, transfer)
         if transfer.slots and self._processes and (process := self._processes.choose_process(source)):
-            slots = {index: transfer.slots[index] for index in transfer.missing_indexes}
-            return process.create_destination(transfer.chunk, slots)
-        return Destination(transfer.chunk, set(transfer.missing_indexes), transfer.receiver.write_block)
+            return process.create_destination(transfer.chunk, transfer.slots[-len(indexes) :], on_progress)
+        return Destination(transfer.chunk, indexes, transfer.receiver.get_views(indexes), on_progress)
+
+    def _record_progress(self, transfer: Transfer, verified_stop: int, block_table: bytes) -> None:
+        """Complete a part of a response if it is large, or is the last that a reader waits for."""
+        self.progress_time = time.monotonic()
+        missing_indexes, is_awaited = transfer.missing_indexes, transfer.receiver.is_awaited
+        indexes = range(missing_indexes.start, verified_stop)
+        if (missing_indexes and indexes) and (
+            len(indexes) >= PROGRESS_BLOCKS
+            or (is_awaited(indexes) and not is_awaited(range(verified_stop, verified_stop + 1)))
+        ):
+            self._complete_blocks(transfer, verified_stop, block_table)
+
+    def _complete_blocks(self, transfer: Transfer, verified_stop: int, block_table: bytes) -> None:
+        indexes = range(transfer.missing_indexes.start, verified_stop)
+        if indexes and transfer.missing_indexes:  # An ended transfer has given up its slots.
+            transfer.missing_indexes = transfer.missing_indexes[len(indexes) :]
+            transfer.block_table = block_table
+            transfer.awaited_since = None
+            self.progress_time = time.monotonic()
+            transfer.receiver.complete_blocks(indexes, block_table)
 
     def _end_attempt(self, attempt: Attempt, outcome: Outcome | None) -> None:
         """`outcome` is None if the fetch process has exited, which says nothing about the source."""
@@ -181,11 +202,7 @@ class Fetcher:
             if not transfer.request_count:
                 self._continue_transfer(transfer)
             return
-        if outcome.written_indexes and transfer.missing_indexes:  # An ended transfer has given up its slots.
-            transfer.missing_indexes.difference_update(outcome.written_indexes)
-            transfer.block_table = outcome.block_table
-            transfer.awaited_since = None
-            transfer.receiver.complete_blocks(outcome.written_indexes, outcome.block_table)
+        self._complete_blocks(transfer, outcome.verified_stop, outcome.block_table)
         if outcome.error is not None:
             transfer.failed_sources.add(source)
         if self._processes is not None:
@@ -322,13 +339,9 @@ class Fetcher:
         """Abandon the missing blocks. No request for them is sent afterwards."""
         self._transfers.pop(transfer, None)
         self._retry_times.pop(transfer, None)
-        if indexes := list(transfer.missing_indexes):
-            transfer.missing_indexes.clear()
-
-            def abandon_blocks() -> None:
-                for index in indexes:
-                    transfer.receiver.abandon_block(index)
-
+        if indexes := transfer.missing_indexes:
+            transfer.missing_indexes = range(0)
+            abandon_blocks = functools.partial(transfer.receiver.abandon_blocks, indexes)
             if transfer.destination is None:
                 abandon_blocks()
             else:  # The slots stay reserved while a response could write to them.

@@ -33,7 +33,7 @@ class Setup(Message):
 class RangeJob(Message):
     destination_id: int
     chunk: ChunkReference
-    slots: dict[int, int]  # By block index. Only a destination's first job sets them.
+    slots: list[int]  # From the first block of the destination's first job.
     address: str
     fingerprint: bytes
     request: RangeRequest
@@ -68,6 +68,13 @@ class Done(Message):
     pass
 
 
+class Progress(Message):
+    """No job's result: its number is that of the destination whose blocks are verified so far."""
+
+    verified_stop: int
+    block_table: bytes
+
+
 class Status(Message):
     cpu_seconds: float
     # For each connection that owes a response: address, fingerprint, silent seconds and last_data_time.
@@ -75,7 +82,7 @@ class Status(Message):
 
 
 Job = Setup | RangeJob | Cancel | Connect | Disconnect | Poll | SpillJob | LoadJob
-Result = Done | Outcome | Status | DiskResult
+Result = Done | Outcome | Progress | Status | DiskResult
 
 
 class MessageStream:

@@ -6,7 +6,7 @@ from collections import deque
 from pinch.common.errors import NotFoundError
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import BLOCK_BYTES, hash_block
-from pinch.worker.fetch.response import get_block_digest
+from pinch.worker.fetch.response import get_digests
 from pinch.worker.fetch.transfer import Transfer
 
 MAX_TRANSFER_COUNT = 1024
@@ -52,10 +52,10 @@ def copy_blocks(transfers: dict[int, Transfer]) -> list[bytes]:
     """Return the block table and the blocks."""
     parts = []
     for index, transfer in transfers.items():
-        assert transfer.get_block_view is not None
-        block = bytes(transfer.get_block_view(index)[: transfer.chunk.size - index * BLOCK_BYTES])
+        indexes = range(index, index + 1)
+        block = bytes(transfer.receiver.get_views(indexes)[0][: transfer.chunk.size - index * BLOCK_BYTES])
         # The slot may hold another block by now, even one of another dataset.
-        if hash_block(block) != get_block_digest(transfer.block_table, index):
+        if hash_block(block) != get_digests(transfer.block_table, indexes):
             raise NotFoundError(f"this worker has evicted block {index}")
         parts.append(block)
     return [transfer.block_table, *parts]

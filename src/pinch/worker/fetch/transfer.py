@@ -2,7 +2,6 @@
 
 import math
 import time
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
@@ -33,16 +32,19 @@ class Origin(Protocol):
 
 
 class Receiver(Protocol):
-    def write_block(self, block_index: int, block: memoryview) -> None:
-        """Keep a verified block. A fetch process writes it to its slot instead of calling this."""
+    """Gets adjacent blocks, which it names by their indexes in the chunk."""
 
-    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
-        """The blocks have been written, and are not written again."""
+    def get_views(self, indexes: range) -> list[memoryview]:
+        """Return the blocks' memory. Until `complete_blocks`, it may hold unverified bytes."""
 
-    def is_awaited(self, block_index: int) -> bool: ...
+    def complete_blocks(self, indexes: range, block_table: bytes) -> None:
+        """The blocks are verified, and are not written again."""
 
-    def abandon_block(self, block_index: int) -> None:
-        """A block that nothing waits for could not be fetched."""
+    def is_awaited(self, indexes: range) -> bool:
+        """Return whether a reader waits for any of the blocks."""
+
+    def abandon_blocks(self, indexes: range) -> None:
+        """Blocks that nothing waits for could not be fetched."""
 
     def report_stall(self, errors: dict[str, str], is_final: bool) -> None:
         """An awaited block is late. If `is_final`, the transfer has ended without it."""
@@ -52,12 +54,12 @@ class Receiver(Protocol):
 class Transfer:
     origin: Origin
     chunk: ChunkReference
-    missing_indexes: set[int]
+    missing_indexes: range  # Blocks are verified in order, so only its start changes.
     receiver: Receiver
     is_demand: bool
     extra_addresses: list[str] = field(default_factory=list)  # Tried after the storage nodes.
-    get_block_view: Callable[[int], memoryview] | None = None  # A block's slot, if peers may read it.
-    slots: dict[int, int] | None = None  # By block index, if a fetch process may write the blocks.
+    # If the blocks go to the memory tier, a fetch process may write them and peers may read them.
+    slots: list[int] | None = None
     # One process writes the blocks, so overlapping requests share one destination.
     destination: "Destination | RemoteDestination | None" = None
     request_count: int = 0  # Without an outcome yet.
@@ -78,13 +80,11 @@ class Transfer:
 
     @property
     def is_awaited(self) -> bool:
-        return any(map(self.receiver.is_awaited, self.missing_indexes))
+        return bool(self.missing_indexes) and self.receiver.is_awaited(self.missing_indexes)
 
     @property
     def may_redirect(self) -> bool:
-        return (
-            self.get_block_view is not None and not self.holders and self.redirect_count < MAX_REDIRECT_COUNT
-        )
+        return self.slots is not None and not self.holders and self.redirect_count < MAX_REDIRECT_COUNT
 
     def record_progress(self, data_times: dict[Source, float], now: float, elapsed_seconds: float) -> None:
         """Data that arrives from an active source is this transfer's, or is queued ahead of it.
@@ -103,12 +103,11 @@ class Transfer:
         self.awaited_since = min(self.awaited_since + is_paused * elapsed_seconds, now)
 
     def create_request(self) -> RangeRequest:
-        first_index = min(self.missing_indexes)
         return RangeRequest(
             self.origin.dataset_id,
             self.chunk.digest.hex(),
-            first_index,
-            max(self.missing_indexes) - first_index + 1,
+            self.missing_indexes.start,
+            len(self.missing_indexes),
             self.origin.cluster_map.epoch,
             not self.is_demand,
         )

@@ -2,23 +2,22 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
 from typing import NamedTuple
 
 from pinch.common.system.executor import FallbackExecutor
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
+from pinch.worker.agent.driver import BlockReceiver
 from pinch.worker.agent.session import Services
 from pinch.worker.fetch.disk_copier import LoadJob
 from pinch.worker.fetch.pool import ProcessPool
-from pinch.worker.fetch.transfer import Transfer
+from pinch.worker.fetch.response import get_digests
 from pinch.worker.ipc.arena import ArenaWriter
+from pinch.worker.ipc.slot_memory import group_slots
 from pinch.worker.shared_agent.store import Block, Lane, create_block_name
 
 MAX_WRITE_BLOCKS = 64
 WRITE_DELAY_SECONDS = 0.005  # Blocks that arrive within it share a write.
-
-Delivery = Callable[[int, bytes, int], None]  # Gets the index, digest and length of a block in its slot.
 
 
 class Lease(NamedTuple):
@@ -56,22 +55,25 @@ class SharedCache:
         )
         self._writer: asyncio.Task[None] | None = None
 
-    def start_transfer(self, transfer: Transfer, deliver: Delivery) -> None:
-        """Pass the cached blocks to `deliver`, and the rest of the transfer to the fetcher."""
-        chunk, hits = transfer.chunk, []
-        for index in sorted(transfer.missing_indexes):
-            name = create_block_name(transfer.origin.dataset_id, chunk.digest, index)
+    def start_fetch(self, receiver: BlockReceiver) -> None:
+        """Load the cached blocks, and start transfers for the others."""
+        chunk, hits = receiver.chunk, []
+        for index in receiver.indexes:
+            name = create_block_name(receiver.dataset_id, chunk.digest, index)
             if (slot := self._lane.store.find_slot(name)) is not None:
                 self._lane.note_hit(slot)
                 hits.append(Hit(index, name, slot, min(BLOCK_BYTES, chunk.size - index * BLOCK_BYTES)))
         if hits:
-            self._services.start_task(self._load_blocks(transfer, hits, deliver))
+            self._services.start_task(self._load_blocks(receiver, hits))
         else:
-            self._services.fetcher.start_transfer(transfer)
+            receiver.start_transfers(receiver.indexes)
 
-    def add_block(self, name: tuple[str, bytes, int], digest: bytes, key: int, memory_slot: int) -> None:
-        """`name` is the dataset ID, the chunk digest and the block's index in the chunk."""
-        self._unwritten.append((create_block_name(*name), digest, key, memory_slot))
+    def add_blocks(self, receiver: BlockReceiver, indexes: range, block_table: bytes) -> None:
+        for index, key, slot in zip(
+            indexes, receiver.get_keys(indexes), receiver.get_slots(indexes), strict=True
+        ):
+            name = create_block_name(receiver.dataset_id, receiver.chunk.digest, index)
+            self._unwritten.append((name, get_digests(block_table, range(index, index + 1)), key, slot))
         if self._writer is None:
             self._writer = self._services.start_task(self._write_blocks())
 
@@ -79,17 +81,22 @@ class SharedCache:
         if self._writer is not None:
             await self._writer
 
-    async def _load_blocks(self, transfer: Transfer, hits: list[Hit], deliver: Delivery) -> None:
-        assert transfer.slots is not None
-        memory_slots = [transfer.slots[hit.block_index] for hit in hits]
+    async def _load_blocks(self, receiver: BlockReceiver, hits: list[Hit]) -> None:
+        slots, first_index = receiver.get_slots(receiver.indexes), receiver.indexes.start
+        memory_slots = [slots[hit.block_index - first_index] for hit in hits]
         job = LoadJob([hit.slot for hit in hits], memory_slots, [hit.length for hit in hits])
-        for hit, digest in zip(hits, (await self._processes.run_disk_job(job)).digests, strict=True):
-            if self._lane.store.verify_block(hit.slot, hit.name, digest):
-                transfer.missing_indexes.remove(hit.block_index)
-                self._services.record.bytes_reused += hit.length
-                deliver(hit.block_index, digest, hit.length)
-        if transfer.missing_indexes:
-            self._services.fetcher.start_transfer(transfer)
+        digests = {
+            hit.block_index: digest
+            for hit, digest in zip(hits, (await self._processes.run_disk_job(job)).digests, strict=True)
+            if self._lane.store.verify_block(hit.slot, hit.name, digest)
+        }
+        for indexes in group_slots(list(digests)):
+            run_digests = b"".join(map(digests.__getitem__, indexes))
+            self._services.record.bytes_reused += receiver.publish_blocks(
+                indexes, run_digests, is_fetched=False
+            )
+        for indexes in group_slots([index for index in receiver.indexes if index not in digests]):
+            receiver.start_transfers(indexes)
 
     async def _write_blocks(self) -> None:
         arena, unwritten = self._arena, self._unwritten
