@@ -1,5 +1,7 @@
 import contextlib
+import re
 import signal
+import subprocess
 import time
 
 import psutil
@@ -51,6 +53,20 @@ def start_analysis(cluster, tmp_path, tier="memory"):
     return analysis
 
 
+def count_received_bytes(process):
+    """Return how many bytes `process` has read from its open TCP connections."""
+    conditions = [
+        f"( sport = :{item.laddr.port} and dport = :{item.raddr.port} )"
+        for item in process.net_connections("tcp")
+        if item.raddr
+    ]
+    if not conditions:
+        return 0
+    table = subprocess.check_output(["ss", "-Htin", " or ".join(conditions)], text=True)
+    unread_bytes = sum(map(int, re.findall(r"^ESTAB +(\d+)", table, re.MULTILINE)))
+    return sum(map(int, re.findall(r"bytes_received:(\d+)", table))) - unread_bytes
+
+
 def wait_for_writer(analysis, excluded_processes=()):
     """Return a fetch process that has written blocks to the cache."""
 
@@ -59,7 +75,7 @@ def wait_for_writer(analysis, excluded_processes=()):
         for process in analysis.get_children()[0].children():
             with contextlib.suppress(psutil.Error):
                 is_candidate = process not in excluded_processes and "fetch" in " ".join(process.cmdline())
-                if is_candidate and process.io_counters().write_chars > 8 * BLOCK_BYTES:
+                if is_candidate and count_received_bytes(process) > 8 * BLOCK_BYTES:
                     return process
         return None
 
