@@ -72,18 +72,14 @@ def has_exited(process):
 
 
 @pytest.mark.parametrize("options", [(), ("--no-mount",)], ids=["mmap", "handles"])
-@pytest.mark.parametrize("has_lookahead", [False, True])
-def test_first_run_is_predicted(cluster, study, tmp_path, options, has_lookahead, monkeypatch):
-    if not has_lookahead:
-        monkeypatch.setenv("PINCH_LOOKAHEAD", "off")
+def test_first_run_is_predicted(cluster, study, tmp_path, options):
     files, expected = study
     analysis, get_children = start_analysis(cluster, cluster.publish_files(files).label, tmp_path, *options)
     wait_until(get_children)
     (process,) = get_children()
     outcome = analysis.finish(text="wait\n")
     assert outcome.stdout.strip() == expected
-    names = ["index", "lookahead"] if has_lookahead else ["index"]  # Either may forecast a read first.
-    assert any(outcome.report["predictors"].get(name, {}).get("used_blocks") for name in names)
+    assert outcome.report["predictors"]["lookahead"]["used_blocks"]
     if options:
         assert outcome.report["bytes_read"] == (EVENT_COUNT + 1) * READ_BYTES + len(files["events.tsv"])
     wait_until(lambda: has_exited(process))

@@ -1,4 +1,4 @@
-"""Simulates reads of a directory's files, with index inference in the loop."""
+"""Simulates reads of a directory's files, with the order of chunks inferred in the loop."""
 
 import os
 from pathlib import Path
@@ -37,11 +37,6 @@ class DirectorySource:
         file = self.directory / path
         return file.stat().st_size if file.is_file() else None
 
-    def get_next_sibling(self, path):
-        directory, separator, name = path.rpartition("/")
-        later = [other for other in sorted(os.listdir(self.directory / directory)) if other > name]
-        return directory + separator + later[0] if later else None
-
 
 class IndexSimulation(Simulation):
     """The process's start and each batch take a fixed time, so that results do not depend on the machine."""
@@ -66,7 +61,7 @@ class IndexSimulation(Simulation):
     def _process_reads(self):
         self._has_reads = False
         self.engine.add_reads(self.ensemble.index.take_reads())
-        forecasts = list(self.engine.update_tracks())
+        forecasts = list(self.engine.iterate_forecasts())
         self._schedule(self._now + BATCH_SECONDS, lambda: self._apply_forecasts(forecasts))
 
     def _apply_forecasts(self, forecasts):

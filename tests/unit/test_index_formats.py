@@ -1,4 +1,4 @@
-"""The decoders of index inference, on valid, malformed and hostile content."""
+"""The decoders of array files and tables, on valid, malformed and hostile content."""
 
 import json
 import pickle
@@ -10,7 +10,6 @@ import pytest
 import zarr
 
 from pinch.policy.inference.catalog import Catalog
-from pinch.policy.inference.columns import Page, PageCache
 from pinch.policy.inference.engine import Engine
 from pinch.policy.inference.source import Read
 from tests.support.index_simulation import DirectorySource
@@ -41,8 +40,7 @@ def decode_columns(directory, *paths):
     catalog = Catalog(DirectorySource(directory))
     for path in paths:
         list(catalog.locate_reads(catalog.get_owner_path(path), [create_whole_read(directory, path)]))
-    columns = [column for table in catalog.get_tables(lambda column: False) for column in table]
-    return [Page(PageCache(), column.row_count, 0).get_values(column).tolist() for column in columns]
+    return [column.read_values(0, column.row_count).tolist() for column in catalog.list_columns()]
 
 
 def encode_labels(labels):
@@ -157,7 +155,7 @@ def test_hdf5_data_that_the_analysis_has_not_read_is_not_fetched(tmp_path):
     source = DirectorySource(tmp_path)
     catalog = Catalog(source)
     list(catalog.locate_reads("session.h5", [create_whole_read(tmp_path, "session.h5")._replace(length=512)]))
-    assert [column.name for (column,) in catalog.get_tables(lambda column: False)] == ["/near:"]
+    assert [column.name for column in catalog.list_columns()] == ["/near:"]
     assert max(offset for _, offset, _ in source.read_extents) < 1 << 16
 
 
@@ -181,6 +179,11 @@ def test_corrupt_index_leaves_other_indexes_usable(tmp_path, name):
         ]
         reads += [Read("data.npy", 20_000_128, 128 + 1000 * int(row), 1000, 0, False) for row in rows[:10]]
         engine = Engine(DirectorySource(tmp_path))
-        engine.add_reads(reads)
-        *_, forecast = engine.update_tracks()
-        assert forecast.extents[0] == ("data.npy", 128 + 1000 * rows[10], 1000)
+        locations = engine.add_reads(reads)
+        assert [position for _, (_, position) in locations] == [
+            (1000 * row, 1000 * row + 1000) for row in rows[:10]
+        ]
+        values = {
+            column.path: column.read_values(0, min(column.row_count, 100)) for column in engine.list_columns()
+        }
+        assert values["rows.npy"].tolist() == rows.tolist()

@@ -1,4 +1,4 @@
-"""Index inference: predicts reads whose positions are values that the analysis has read from a file.
+"""The layouts of array files: which elements or chunks a read touches, and where others are stored.
 
-This package runs in its own process. It imports nothing else of Pinch, to keep that process small.
+This package runs in the prediction process. It imports nothing else of Pinch, to keep that process small.
 """

@@ -3,9 +3,9 @@
 import functools
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
-from pinch.policy.inference.columns import Column, create_previous_values, create_row_numbers
+from pinch.policy.inference.columns import Column
 from pinch.policy.inference.formats.base import Decoder
 from pinch.policy.inference.formats.npy import NpyDecoder
 from pinch.policy.inference.formats.text import TextDecoder
@@ -32,8 +32,6 @@ class Catalog:
         self._eviction_counts: dict[str, int] = {}  # The read count at each large decoder's eviction.
         self._large_kinds: dict[str, type[Decoder]] = {}
         self._find_metadata_name = functools.lru_cache(256)(self._look_up_metadata_name)
-        self.get_row_numbers = functools.lru_cache(2 * MAX_TABLE_COUNT)(create_row_numbers)
-        self.get_previous_values = functools.lru_cache(64)(create_previous_values)
 
     def has_decoder(self, path: str) -> bool:
         return path in self._decoders
@@ -69,7 +67,7 @@ class Catalog:
         self._decoders.move_to_end(path)
         return self._decoders[path]
 
-    def get_tables(self, excluded: Callable[[Column], bool]) -> list[list[Column]]:
+    def list_columns(self) -> list[Column]:
         """Return the columns grouped by row count, most recently read first."""
         pending_sizes, self._pending_sizes = self._pending_sizes, {}
         for path, size in pending_sizes.items():
@@ -79,19 +77,9 @@ class Catalog:
         for decoder in reversed(self._decoders.values()):
             for column in decoder.get_columns():
                 table = tables.setdefault(column.row_count, [])
-                if len(table) < MAX_TABLE_WIDTH and not excluded(column):
+                if len(table) < MAX_TABLE_WIDTH:
                     table.append(column)
-        return [table for table in tables.values() if table][:MAX_TABLE_COUNT]
-
-    def find_column(self, path: str, name: str) -> Column:
-        """Raises LookupError if there is no such column."""
-        decoder = self.get_decoder(path)
-        for column in decoder.find_columns(name) if decoder else ():
-            if column.name == name:
-                return column
-            if f"{column.name}<" == name:
-                return self.get_previous_values(column)
-        raise LookupError(f"{path} has no column {name}")
+        return [column for table in list(tables.values())[:MAX_TABLE_COUNT] for column in table]
 
     def _look_up_metadata_name(self, path: str) -> str | None:
         return next((name for name in METADATA_NAMES if self._source.get_size(join_path(path, name))), None)

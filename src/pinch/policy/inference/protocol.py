@@ -7,7 +7,6 @@ The process sends, and the agent answers:
     ["pages", chunks]                    no answer; starts to load them
     ["read", path, offset, length]       whether the range is available, with its bytes as the payload
     ["size", path]                       a size or null
-    ["sibling", path]                    a path or null
     ["prefetch", extents]                no answer
     ["forecast", *fields of Forecast]    no answer
     ["settings"]                         the arguments of RunProcesses or null, and the process's memory limit
@@ -44,6 +43,6 @@ class Forecast(NamedTuple):
     confident_count: int  # The extents that are worth fetching before any is confirmed.
     reorder_count: int  # How far reads may differ from the order of the extents.
     is_continuation: bool  # It selects the same rows as the forecast that it replaces.
-    source: str = "index"  # Or "shift.chunks" for the order of earlier chunks, or "lookahead".
+    source: str = "lookahead"  # Or "shift.chunks" for the order of earlier chunks.
     used_share: float = 1  # Of the extents' blocks. The rest is a margin around uncertain positions.
     is_ordered: bool = True  # Otherwise any of the extents may be read next.

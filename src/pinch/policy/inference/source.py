@@ -37,6 +37,3 @@ class Source(Protocol):
 
     def get_size(self, path: str) -> int | None:
         """Return the size of a regular file, or None if there is none."""
-
-    def get_next_sibling(self, path: str) -> str | None:
-        """Return the path that follows `path` in its directory."""

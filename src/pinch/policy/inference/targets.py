@@ -79,9 +79,6 @@ class ContiguousArray:
                 path, name + COLUMNS_SUFFIX, row_bytes, row_bytes // shape[1], self._map_columns, rates
             )
 
-    def get_target(self, name: str) -> LinearTarget | None:
-        return self._columns if name.endswith(COLUMNS_SUFFIX) else self._rows
-
     def locate(self, offset: int, length: int) -> list[Location]:
         start = offset - self._origin
         if self._rows.size < MIN_TARGET_BYTES or not 0 <= start < self._rows.size:

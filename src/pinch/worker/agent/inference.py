@@ -329,12 +329,6 @@ class InferenceHost:
             chunk = msgspec.convert(arguments[0], ChunkReference)
             return None, await self._query_manifest(self._session.pages.get_requested_data, chunk)
         file = await self._find_file(arguments[0])
-        if kind == "sibling":
-            sibling = file and await self._query_manifest(self._session.manifest.get_file, file.ordinal + 1)
-            is_sibling = (
-                file and sibling and sibling.path.rpartition(b"/")[0] == file.path.rpartition(b"/")[0]
-            )
-            return sibling.path.decode(PATH_ENCODING) if sibling and is_sibling else None, None
         if file is None or file.is_directory:
             return None, None
         if kind == "size":

@@ -92,10 +92,6 @@ class AgentSource:
         size: int | None = self._get_size(path)
         return size
 
-    def get_next_sibling(self, path: str) -> str | None:
-        sibling: str | None = self.call("sibling", path)[0]
-        return sibling
-
     def get_root(self) -> PageReference:
         return msgspec.convert(self.call("root")[0], PageReference)
 

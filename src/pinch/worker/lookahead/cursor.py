@@ -25,7 +25,7 @@ CONFIDENT_STEP_COUNT = 32
 SECTION_STEP_COUNT = 8
 MAX_WASTE_FACTOR = 4
 
-forecast_ids = itertools.count(1 << 32)  # Apart from those of index inference.
+forecast_ids = itertools.count(1 << 32)  # Apart from those of the order of chunks.
 
 
 class Column(NamedTuple):

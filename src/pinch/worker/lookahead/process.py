@@ -1,4 +1,4 @@
-"""The prediction process, which runs index inference and lookahead. It exits with the agent."""
+"""The prediction process, which runs lookahead and follows the order of chunks. It exits with the agent."""
 
 import contextlib
 import ctypes
@@ -22,7 +22,6 @@ from pinch.worker.lookahead.processes import RunProcesses
 
 PR_SET_PDEATHSIG = 1
 PR_SET_DUMPABLE = 4
-MAX_IMBALANCE_SECONDS = 0.05
 TRIM_INTERVAL_SECONDS = 0.1
 
 
@@ -63,10 +62,10 @@ def serve_agent() -> None:
     lookahead = Lookahead(processes, source, inference.list_columns)
     lookahead.ignored_errors = (Exception,)
     was_readable = None
-    imbalance_seconds = next_trim_time = 0.0  # How much longer inference has run than lookahead.
+    next_trim_time = 0.0
     os.write(READS_DESCRIPTOR, b"\0")
     while True:
-        has_work = inference.has_work or lookahead.has_work
+        has_work = lookahead.has_work
         if not has_work and time.monotonic() > next_trim_time and hasattr(libc, "malloc_trim"):
             libc.malloc_trim(0)
             next_trim_time = time.monotonic() + TRIM_INTERVAL_SECONDS
@@ -79,15 +78,10 @@ def serve_agent() -> None:
                     processes.add_misses(misses)
                     lookahead.add_reads(reads, locations, miss_seconds)
             os.write(READS_DESCRIPTOR, b"\0")
-        start_time = time.monotonic()
         lookahead.advance_search()
         if processes.is_readable != was_readable:
             source.send("access", was_readable := processes.is_readable)
         for forecast in lookahead.iterate_forecasts():
             source.send("forecast", *round_to_blocks(forecast))
-        middle_time = time.monotonic()
-        if imbalance_seconds <= 0 or not lookahead.has_work:
-            for forecast in inference.update_tracks(lookahead.is_following):
-                source.send("forecast", *forecast)
-        imbalance_seconds += time.monotonic() - 2 * middle_time + start_time
-        imbalance_seconds = max(imbalance_seconds, -MAX_IMBALANCE_SECONDS) * lookahead.has_work
+        for forecast in inference.iterate_forecasts(lookahead.is_following):
+            source.send("forecast", *forecast)

@@ -16,7 +16,6 @@ SOURCE_DESCRIPTIONS = {
     "read": "The rest of a large read",
     "replay": "A similar run's trace, an earlier pass or the previous subject",
     "lookahead": "A sequence in the analysis's memory",
-    "index": "Offsets inferred from data that was read",
     "layout": "An HDF5 or Zarr chunk layout",
     "table": "Files that a text table names",
     "shift": "Earlier reads under a constant shift of file, chunk or offset",

@@ -2,7 +2,7 @@
 
 from pinch.policy.inference.columns import Column
 from pinch.policy.inference.source import Read
-from pinch.policy.inference.targets import ContiguousArray, Location, Target
+from pinch.policy.inference.targets import ContiguousArray, Location
 
 
 class Decoder:
@@ -21,13 +21,6 @@ class Decoder:
     def get_columns(self) -> list[Column]:
         """Return the columns that the analysis may have read."""
         return []
-
-    def find_columns(self, name: str) -> list[Column]:
-        """Return columns that include any called `name`, whether or not the analysis has read them."""
-        return self.get_columns()
-
-    def find_target(self, name: str) -> Target | None:
-        return self._array.get_target(name)
 
     def close(self) -> None:
         """Release memory. The decoder's columns and targets may fail afterwards."""

@@ -16,7 +16,6 @@ from pinch.policy.inference.formats.hdf5_file import PARSE_ERRORS, SourceFile
 from pinch.policy.inference.formats.hdf5_members import MAX_MEMBER_COUNT, MIN_MEMBER_COUNT, Link, MemberTable
 from pinch.policy.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read, Source
 from pinch.policy.inference.targets import (
-    COLUMNS_SUFFIX,
     MIN_TARGET_BYTES,
     Cell,
     ContiguousArray,
@@ -175,20 +174,6 @@ class Hdf5Decoder(Decoder):
             for column in columns
         ]
 
-    def find_columns(self, name: str) -> list[Column]:
-        dataset_name = name.rpartition(":")[0]
-        self._add_dataset(dataset_name, self._open_dataset(dataset_name))
-        return self._columns.get(dataset_name, [])
-
-    def find_target(self, name: str) -> Target | None:
-        dataset_name = name.removesuffix(COLUMNS_SUFFIX)
-        self._add_dataset(dataset_name, self._open_dataset(dataset_name))
-        if dataset_name in self._contiguous:
-            return self._contiguous[dataset_name].get_target(name)
-        if name in self._chunked_sizes:
-            self._load_table(name)
-        return self._tables[name].target if name in self._tables else None
-
     def close(self) -> None:
         self._file.close()
 
@@ -204,11 +189,6 @@ class Hdf5Decoder(Decoder):
             if item.id.links.get_info(part.encode()).type != h5py.h5l.TYPE_HARD:
                 raise KeyError(f"{name} in {self.path} is not a hard link")
             item = item[part]
-        return item
-
-    def _open_dataset(self, name: str) -> Any:
-        if not isinstance(item := self._open_object(name), h5py.Dataset):
-            raise KeyError(f"{name} in {self.path} is not a dataset")
         return item
 
     def _scan_objects(self) -> None:

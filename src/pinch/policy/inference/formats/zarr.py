@@ -96,9 +96,6 @@ class ZarrDecoder(Decoder):
     def get_columns(self) -> list[Column]:
         return self._columns
 
-    def find_target(self, name: str) -> GridTarget:
-        return self._grid
-
     def _read_json(self, name: str) -> Any:
         return json.loads(self._source.read(join_path(self.path, name), 0, MAX_METADATA_BYTES))
 
