@@ -10,8 +10,7 @@ from benchmarks.cache_sampler import find_unlinked_files
 from benchmarks.cgroup import create_memory_cgroup
 from pinch.common.system.resources import get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
-from pinch.worker.agent import scratch
-from pinch.worker.fetch import block_file
+from pinch.worker.agent import scratch, scratch_file
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
@@ -112,6 +111,25 @@ def test_default_budget_fits_the_job(monkeypatch, variables, free_mib, memory_mi
     assert budget.disk_slot_count * BLOCK_BYTES == disk_mib * MIB
 
 
+@pytest.mark.parametrize(
+    ("variables", "expected_mib"),
+    [
+        ({"TASKS_PER_NODE": "8"}, 32),
+        ({"TASKS_PER_NODE": "8", "STEP_TASKS_PER_NODE": "2"}, 128),
+        ({"TASKS_PER_NODE": "8(x2),4,1", "NODEID": "1"}, 32),
+        ({"TASKS_PER_NODE": "8(x2),4,1", "NODEID": "2"}, 64),
+        ({"TASKS_PER_NODE": "none", "NODEID": "-1"}, 256),
+    ],
+)
+def test_tasks_of_a_job_share_its_memory(monkeypatch, variables, expected_mib):
+    for name, value in (variables | {"MEM_PER_NODE": "1024"}).items():
+        monkeypatch.setenv(f"SLURM_{name}", value)
+    for budget in map(scratch.resolve_budget, (None, 512 * MIB)):
+        assert budget.total_bytes - budget.disk_slot_count * BLOCK_BYTES < expected_mib * MIB + BLOCK_BYTES
+    assert scratch.get_default_memory_bytes() == expected_mib * MIB
+    assert scratch.get_default_memory_bytes(is_shared=True) == 256 * MIB
+
+
 def test_memory_high_is_a_memory_limit(monkeypatch):
     contents = {
         "/proc/self/cgroup": "0::/job/step\n",
@@ -130,9 +148,9 @@ def test_temporary_directory_that_is_no_disk_is_not_used(monkeypatch, directory)
 
 
 def test_default_cache_stops_growing_before_the_disk_is_full(monkeypatch, tmp_path):
-    file, views = scratch.ScratchFile(tmp_path, 100 * MIB, False), [memoryview(mmap.mmap(-1, BLOCK_BYTES))]
+    file, views = scratch.ScratchFile(tmp_path, 100 * MIB), [memoryview(mmap.mmap(-1, BLOCK_BYTES))]
     assert file.write_views(views, 0)
-    monkeypatch.setattr(block_file, "get_free_bytes", lambda descriptor: 49 * MIB)
+    monkeypatch.setattr(scratch_file, "get_free_bytes", lambda descriptor: 49 * MIB)
     assert not file.write_views(views, BLOCK_BYTES)
     assert file.write_views(views, 0)
     file.close()

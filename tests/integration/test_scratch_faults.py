@@ -12,6 +12,7 @@ import tempfile
 
 import pytest
 
+from benchmarks.cgroup import create_memory_cgroup
 from pinch.worker.agent import scratch
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
@@ -304,31 +305,65 @@ def test_cache_above_the_file_size_limit_is_refused(cluster, version, tmp_path, 
     assert "`ulimit -f` allows" in stderr and "Traceback" not in stderr
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the reservation has no timeout")
-def test_run_starts_if_its_scratch_disk_hangs_during_the_reservation(
-    cluster, version, tmp_path, scratch_directory
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_run_starts_if_its_scratch_disk_hangs_after_a_first_file(
+    cluster, version, tmp_path, scratch_directory, file_count
 ):
-    """The disk is frozen just before the reservation, so the probe has succeeded."""
+    """The disk is frozen once the agent has created the file of its probe, or that of its cache."""
     (site_directory := tmp_path / "site").mkdir()
     (site_directory / "sitecustomize.py").write_text(
         f"""if True:
-        import os, subprocess
+        import itertools, os, subprocess
 
-        def freeze_and_allocate(*arguments, allocate=os.posix_fallocate):
-            subprocess.run(["fsfreeze", "--freeze", {str(scratch_directory)!r}], check=True)
-            os.mkdir({str(tmp_path / "frozen")!r})
-            allocate(*arguments)
+        def open_and_freeze(path, *arguments, counter=itertools.count(1), open=os.open, **options):
+            descriptor = open(path, *arguments, **options)
+            if str(path) == {str(scratch_directory)!r} and next(counter) == {file_count}:
+                subprocess.run(["fsfreeze", "--freeze", path], check=True)
+            return descriptor
 
-        os.posix_fallocate = freeze_and_allocate
+        os.open = open_and_freeze
         """
     )
-    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(scratch_directory)}
-    variables["PYTHONPATH"] = str(site_directory)
+    variables = {"PINCH_CACHE_DIR": str(scratch_directory), "PYTHONPATH": str(site_directory)}
     options = ["--cache-budget", "200MiB"]
-    analysis = Analysis(cluster, version.label, "", tmp_path, options, variables=variables)
-    wait_until((tmp_path / "frozen").exists)
-    try:
-        analysis.process.wait(scratch.DISK_TIMEOUT_SECONDS + 5)
-    finally:
-        subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
-        analysis.finish()
+    with create_memory_cgroup(256 * MIB) as cgroup:
+        try:
+            prefix = cgroup.build_prefix()
+            outcome = Analysis(
+                cluster, version.label, CHECKSUM, tmp_path, options, (), prefix, variables
+            ).finish()
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
+    assert outcome.stdout == hashlib.md5(CONTENT).hexdigest() + "\n"
+
+
+@pytest.mark.parametrize("cache", ["default", "stated", "buffered", "shared"])
+def test_cache_releases_scratch_space_to_the_analysis(cluster, tmp_path, scratch_directory, cache):
+    """The output fits only without the cache. The second pass finds a truncated disk tier."""
+    label = cluster.publish_files({"data.bin": CONTENT}).label
+    output_mib = shutil.disk_usage(scratch_directory).free // MIB - 16
+    code = f"""{CHECKSUM}
+    print(flush=True)
+    input()
+    with open({str(scratch_directory / "output.bin")!r}, "wb") as file:
+        for _ in range({output_mib}):
+            file.write(b"x" * (1 << 20))
+            file.flush()
+            os.fsync(file.fileno())
+    {CHECKSUM}"""
+    variables = {"SLURM_MEM_PER_NODE": "96", "PINCH_CACHE_DIR": str(scratch_directory)}
+    environment = cluster.environment | variables
+    options = ["--max-fetch", "100%", *(["--cache-budget", "200MiB"] if cache == "stated" else [])]
+    expected_line = hashlib.md5(CONTENT).hexdigest() + "\n"
+    with contextlib.ExitStack() as stack:
+        prefix = (
+            stack.enter_context(create_memory_cgroup(256 * MIB)).build_prefix() if cache == "buffered" else []
+        )
+        if cache == "shared":
+            cluster.run_pinch("agent", "serve", "--detach", "--max-runs", 1, environment=environment)
+            stack.callback(cluster.run_pinch, "agent", "stop", "--force", environment=environment)
+        analysis = Analysis(cluster, label, code, tmp_path, options, (), prefix, variables)
+        assert [analysis.process.stdout.readline() for _ in range(2)] == [expected_line, "\n"]
+        wait_until(lambda: shutil.disk_usage(scratch_directory).free < output_mib * MIB)
+        print(file=analysis.process.stdin, flush=True)
+        assert analysis.finish().stdout == expected_line

@@ -1,61 +1,112 @@
-"""A disk whose operations block."""
+"""Extents on their way between the memory tier and a disk that works, fails or hangs."""
 
 import asyncio
+import os
 import threading
-from types import SimpleNamespace
 
-from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES, hash_block
-from pinch.worker.fetch import disk_copier
-from pinch.worker.fetch.disk_copier import DISK_THREAD_COUNT, DiskCopier, LoadJob, SpillJob
+import pytest
 
+from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.worker.agent import disk_copier
+from pinch.worker.agent.disk_copier import READ_THREAD_COUNT, DiskCopier
+from pinch.worker.agent.scratch_file import ScratchFile
+from pinch.worker.ipc.slot_memory import create_slot_memory
+from tests.support.waiting import TIMEOUT_SECONDS
 
-async def test_jobs_fail_on_a_hung_disk_and_a_late_read_reaches_no_slot(monkeypatch):
-    monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", 0.2, raising=False)
-    has_recovered = threading.Event()
-    slots = [bytearray(BLOCK_BYTES) for _ in range(3)]
-
-    def read_views(views, offset):
-        has_recovered.wait()
-        views[0][:3] = b"new"
-
-    copier = DiskCopier(
-        SimpleNamespace(write_views=lambda views, offset: has_recovered.wait(), read_views=read_views),
-        SimpleNamespace(get_slot_view=lambda slot: memoryview(slots[slot])),
-    )
-    jobs = [LoadJob([0], [0], [3]), *[SpillJob([1], [2])] * (DISK_THREAD_COUNT - 1), LoadJob([2], [1], [3])]
-    try:
-        async with asyncio.timeout(60):
-            started_read, *spills, queued_read = await asyncio.gather(*map(copier.run_job, jobs))
-    finally:
-        has_recovered.set()
-    assert not any(result.written_slots for result in spills)
-    assert started_read.digests == queued_read.digests == [bytes(DIGEST_BYTES)]
-
-    monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", 60)
-    while copier._operations:
-        await asyncio.sleep(0.01)
-    assert not any(map(any, slots))
-    assert (await copier.run_job(LoadJob([0], [0], [3]))).digests == [hash_block(b"new")]
+SLOT_COUNT = 13
 
 
-async def test_scattered_slots_share_a_job_and_a_failed_write_affects_only_its_slots():
-    disk = bytearray(32 * BLOCK_BYTES)
-    slots = [bytearray([index]) * BLOCK_BYTES for index in range(13)]
+@pytest.fixture(params=["direct", "buffered"])
+def file(request, tmp_path):
+    file = ScratchFile(tmp_path, 32 * BLOCK_BYTES, is_buffered=request.param == "buffered")
+    yield file
+    file.close()
 
-    def write_views(views, offset):
-        disk[offset : offset + len(views) * BLOCK_BYTES] = b"".join(views)
-        return offset != 20 * BLOCK_BYTES
 
-    def read_views(views, offset):
-        views[0][:] = disk[offset : offset + len(views[0])]
+@pytest.fixture
+def memory():
+    memory = create_slot_memory(SLOT_COUNT)
+    for slot in range(SLOT_COUNT):
+        memory.get_slot_view(slot)[:] = bytes([slot + 1]) * BLOCK_BYTES
+    return memory
 
-    copier = DiskCopier(
-        SimpleNamespace(write_views=write_views, read_views=read_views),
-        SimpleNamespace(get_slot_view=lambda slot: memoryview(slots[slot])),
-    )
-    disk_slots = [1, *range(3, 13), 20, 30]
-    spilled = await copier.run_job(SpillJob(disk_slots, list(range(13))))
-    assert spilled.written_slots == [1, *range(3, 13), 30]
-    expected_digests = list(map(hash_block, slots))
-    loaded = await copier.run_job(LoadJob(disk_slots, list(reversed(range(13))), [BLOCK_BYTES] * 13))
-    assert loaded.digests == expected_digests == list(map(hash_block, reversed(slots)))
+
+async def run_job(start_job, *arguments):
+    result = asyncio.get_running_loop().create_future()
+    start_job(*arguments, result.set_result)
+    return await asyncio.wait_for(result, TIMEOUT_SECONDS)
+
+
+async def test_scattered_slots_share_a_job_and_a_failed_write_affects_only_its_slots(file, memory):
+    write_views = file.write_views
+    file.write_views = lambda views, offset: write_views(views, offset) and offset != 20 * BLOCK_BYTES
+    copier, slots, disk_slots = DiskCopier(file, memory), list(range(SLOT_COUNT)), [1, *range(3, 13), 20, 30]
+    assert await run_job(copier.write_slots, slots, disk_slots) == {1, *range(3, 13), 30}
+    expected_digests = [hash_block(memory.get_slot_view(slot)) for slot in slots]
+    digests = await run_job(copier.read_slots, slots[::-1], disk_slots, SLOT_COUNT * BLOCK_BYTES, False)
+    assert digests == expected_digests == [hash_block(memory.get_slot_view(slot)) for slot in slots[::-1]]
+    assert await run_job(copier.read_slots, [0], [3], 3, True) == [hash_block(b"\2\2\2")]
+
+
+async def test_jobs_fail_on_a_hung_disk_and_a_late_read_reaches_no_slot(monkeypatch, file, memory):
+    """A read of a pipe blocks in the kernel, with the slot's address, as that of a hung disk does."""
+    copier = DiskCopier(file, memory)
+    assert await run_job(copier.write_slots, [12], [0]) == {0}
+    monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", 0.2)
+    read_end, write_end = os.pipe()
+    has_recovered, ended_reads = threading.Event(), threading.Semaphore(0)
+
+    def read_pipe(views, offset, may_wait=True):
+        try:
+            return may_wait and os.readv(read_end, [views[0][:3]])
+        except OSError:
+            return False
+        finally:
+            if may_wait:
+                ended_reads.release()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(file, "read_views", read_pipe)
+        patch.setattr(file, "write_views", lambda views, offset: has_recovered.wait())
+        slots = list(range(READ_THREAD_COUNT + 1))  # The last read stays in the queue.
+        reads = [run_job(copier.read_slots, [slot], [0], 3, False) for slot in slots]
+        *digests, written_slots = await asyncio.gather(*reads, run_job(copier.write_slots, [12], [1]))
+        assert digests == [[b""]] * len(slots) and not written_slots
+        assert await run_job(copier.read_slots, [0], [0], 3, True) == [b""]
+    for slot in slots:
+        memory.get_slot_view(slot)[:3] = b"new"
+    has_recovered.set()
+    os.write(write_end, b"old" * len(slots))
+    os.close(write_end)
+    for _ in range(READ_THREAD_COUNT):
+        assert await asyncio.to_thread(ended_reads.acquire, timeout=TIMEOUT_SECONDS)
+    os.close(read_end)
+    assert all(memory.get_slot_view(slot)[:3] == b"new" for slot in slots)
+
+    monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while (digests := await run_job(copier.read_slots, [0], [0], 3, True)) == [b""]:
+            await asyncio.sleep(0.01)
+    assert digests == [hash_block(b"\x0d" * 3)]
+
+
+async def test_demand_overtakes_queued_reads(monkeypatch, file, memory):
+    monkeypatch.setattr(disk_copier, "READ_THREAD_COUNT", 1)
+    copier, has_started, may_end, offsets = DiskCopier(file, memory), threading.Event(), threading.Event(), []
+
+    def record_read(views, offset, may_wait=True):
+        if may_wait:
+            has_started.set()
+            may_end.wait()
+            offsets.append(offset // BLOCK_BYTES)
+        return may_wait
+
+    file.read_views = record_read
+    copier.read_slots([0], [0], 1, False, len)
+    assert has_started.wait(TIMEOUT_SECONDS)
+    last_read = asyncio.create_task(run_job(copier.read_slots, [1], [1], 1, False))
+    await asyncio.sleep(0)
+    copier.read_slots([2], [2], 1, True, len)
+    may_end.set()
+    await last_read
+    assert offsets == [0, 2, 1]

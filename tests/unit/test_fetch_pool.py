@@ -59,9 +59,7 @@ def test_slot_stays_reserved_until_its_writer_confirms_the_cancellation_or_exits
     async def cancel_transfer(nodes):
         pressure = MemoryPressure(0)
         pressure.add_sample(0, 1 << 30)
-        processes = pool.ProcessPool(
-            cluster.config.ca_certificate, create_slot_memory(1), None, math.inf, pressure
-        )
+        processes = pool.ProcessPool(cluster.config.ca_certificate, create_slot_memory(1), math.inf, pressure)
         while (process := processes.choose_idle_process()) is None:
             await asyncio.sleep(0.01)
         writer, is_abandoned = psutil.Process(process._process.pid), asyncio.Event()

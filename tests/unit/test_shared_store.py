@@ -1,49 +1,52 @@
-import mmap
-
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pinch.common.errors import AdmissionError
 from pinch.model.digest import BLOCK_BYTES, hash_block
-from pinch.worker.agent.scratch import ScratchFile
 from pinch.worker.shared_agent.layout import create_layout
-from pinch.worker.shared_agent.store import SLOT_TABLE_BYTES, Block, BlockStore, Lane, create_block_name
+from pinch.worker.shared_agent.store import SLOT_TABLE_BYTES, BlockStore, Lane, create_block_name
 
 SLOT_COUNT = 128
 
 
+class Store(BlockStore):
+    """With a file that holds the digest of each slot's bytes."""
+
+    def __init__(self):
+        super().__init__(SLOT_COUNT, 2)
+        self.digests = {}
+        self.writable_count = SLOT_COUNT
+
+    def write_block(self, slot, block):
+        self.digests[slot] = block[1]
+        self.add_block(slot, *block)
+
+
 @pytest.fixture
-def store(tmp_path):
-    file = ScratchFile(tmp_path, SLOT_COUNT * BLOCK_BYTES, True)
-    yield BlockStore(file, SLOT_COUNT, 2)
-    file.close()
+def store():
+    return Store()
 
 
 def create_block(number):
-    view = memoryview(mmap.mmap(-1, BLOCK_BYTES))
-    view[:8] = number.to_bytes(8)
-    return Block(create_block_name("dataset", number.to_bytes(32), 0), hash_block(view), view)
-
-
-def load_block(store, slot, name):
-    view = memoryview(mmap.mmap(-1, BLOCK_BYTES))
-    store.file.read_views([view], slot * BLOCK_BYTES)
-    digest = hash_block(view)
-    return digest if store.verify_block(slot, name, digest) else None
+    """Return its name and its digest."""
+    return create_block_name("dataset", number.to_bytes(32), 0), hash_block(number.to_bytes(8))
 
 
 def count_hits(lane, numbers):
     """Read the blocks as a run does."""
-    hit_count = 0
-    for block in map(create_block, numbers):
-        slot = lane.store.find_slot(block.name)
-        if slot is None:
-            lane.append_blocks([block])
-        else:
-            assert load_block(lane.store, slot, block.name) == block.digest
+    hit_count, store = 0, lane.store
+    for name, digest in map(create_block, numbers):
+        if (slot := store.find_slot(name)) is not None:
+            assert store.verify_block(slot, name, store.digests[slot]) and store.digests[slot] == digest
             lane.note_hit(slot)
             hit_count += 1
+            continue
+        for slot in lane.allocate_slots(1):
+            if slot < store.writable_count:
+                store.write_block(slot, (name, digest))
+            else:
+                lane.record_failed_write()
     return hit_count
 
 
@@ -52,7 +55,6 @@ def test_rerun_of_twice_the_capacity_hits_the_whole_cache(store):
     assert hit_counts == [0, SLOT_COUNT, SLOT_COUNT]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each run evicts the other's first blocks")
 def test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache(store):
     lanes = Lane(store, 0), Lane(store, 1)
     for number in range(0, 2 * SLOT_COUNT + SLOT_COUNT // 4, 8):
@@ -61,13 +63,8 @@ def test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache(st
     assert count_hits(Lane(store, 0), range(2 * SLOT_COUNT + SLOT_COUNT // 4)) >= SLOT_COUNT // 2
 
 
-def test_full_disk_is_a_smaller_cache(store, monkeypatch):
-    write_views, stored_count = store.file.write_views, SLOT_COUNT // 4
-    monkeypatch.setattr(
-        store.file,
-        "write_views",
-        lambda views, offset: offset < stored_count * BLOCK_BYTES and write_views(views, offset),
-    )
+def test_full_disk_is_a_smaller_cache(store):
+    stored_count = store.writable_count = SLOT_COUNT // 4
     count_hits(Lane(store, 0), range(SLOT_COUNT))
     hit_counts = [count_hits(Lane(store, 0), range(1000, 1000 + stored_count)) for _ in range(2)]
     assert hit_counts == [0, stored_count]
@@ -94,11 +91,28 @@ def test_many_small_runs_waste_no_slots(store):
 
 
 def test_block_that_another_process_overwrote_is_rejected(store):
-    first, second = create_block(1), create_block(2)
-    Lane(store, 0).append_blocks([first])
-    slot = store.find_slot(first.name)
-    store.write_blocks(slot, [second])
-    assert load_block(store, slot, first.name) is None
+    count_hits(Lane(store, 0), [1])
+    slot = store.find_slot(name := create_block(1)[0])
+    store.write_block(slot, create_block(2))
+    assert not store.verify_block(slot, name, store.digests[slot])
+
+
+def test_old_run_evicts_a_newer_one_once_that_has_ended(store):
+    old_lane = Lane(store, 0)
+    count_hits(Lane(store, 1), range(SLOT_COUNT))
+    numbers = range(1000, 1000 + SLOT_COUNT // 2)
+    assert [count_hits(old_lane, numbers) for _ in range(2)] == [0, 0]
+    store.generations[1] = 0
+    assert [count_hits(old_lane, numbers) for _ in range(2)] == [0, len(numbers)]
+
+
+def test_truncated_store_keeps_and_reuses_its_first_slots(store):
+    count_hits(Lane(store, 0), range(SLOT_COUNT))
+    store.record_truncation(stored_count := SLOT_COUNT // 4)
+    store.writable_count = stored_count
+    assert store.count_blocks() == stored_count
+    hit_counts = [count_hits(Lane(store, 0), range(1000, 1000 + stored_count)) for _ in range(2)]
+    assert hit_counts == [0, stored_count]
 
 
 @settings(derandomize=True)

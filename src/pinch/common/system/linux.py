@@ -4,6 +4,7 @@ Every process imports this module, so it imports ctypes only where it is used.
 """
 
 import functools
+import mmap
 import os
 from collections.abc import Callable
 
@@ -79,6 +80,13 @@ def exchange_paths(first: str, second: str) -> None:
 
 def unshare_namespaces(flags: int) -> None:
     _call_libc("unshare", flags)
+
+
+def protect_mapping(mapping: mmap.mmap) -> None:
+    """Set PROT_NONE on a writable `mapping`. A system call that uses it then fails with EFAULT."""
+    import ctypes
+
+    _call_libc("mprotect", ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(len(mapping)), 0)
 
 
 def get_file_system_type(descriptor: int) -> int:

@@ -40,10 +40,22 @@ def get_physical_memory() -> int:
     return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
-def get_memory_limit() -> int:
-    limits = [limit for _, _, limit in list_memory_limits()]
-    limits.append(get_process_limit(resource.RLIMIT_AS))  # Every reader maps the whole memory tier.
-    return min([get_slurm_memory_limit() or get_physical_memory(), get_physical_memory(), *limits])
+def get_memory_limit(task_count: int = 1) -> int:
+    """Return the share of one of `task_count` tasks, whose batch job or machine has the limit."""
+    limits = [get_slurm_memory_limit() or get_physical_memory(), get_physical_memory()]
+    limits += [limit for _, _, limit in list_memory_limits()]
+    # Every reader maps the whole memory tier.
+    return min(min(limits) // task_count, get_process_limit(resource.RLIMIT_AS))
+
+
+def count_slurm_tasks() -> int:
+    """Return how many tasks the Slurm step or job has on this node. "2(x3),1" lists 2, 2, 2 and 1."""
+    text = os.environ.get("SLURM_STEP_TASKS_PER_NODE") or os.environ.get("SLURM_TASKS_PER_NODE", "")
+    node_index = int(value) if (value := os.environ.get("SLURM_NODEID", "")).isdecimal() else 0
+    for task_count, node_count in re.findall(r"(\d+)(?:\(x(\d+)\))?", text):
+        if (node_index := node_index - int(node_count or 1)) < 0:
+            return max(int(task_count), 1)
+    return 1
 
 
 def get_slurm_memory_limit() -> int:

@@ -13,8 +13,8 @@ from pinch.tools.doctor.finding import Finding
 from pinch.worker.agent.scratch import (
     HUNG_DISK_MESSAGE,
     HUNG_DISK_REMEDY,
-    ScratchFile,
     create_budget_without_disk,
+    create_scratch_file,
     get_cache_directory,
     is_scratch_disk_hung,
     resolve_budget,
@@ -87,7 +87,7 @@ def check_cache(budget_bytes: int | None) -> Finding:
             return Finding("Scratch space", "warning", detail, HUNG_DISK_REMEDY)
         directory, budget = get_cache_directory(), resolve_budget(budget_bytes)
         if disk_bytes := budget.disk_slot_count * BLOCK_BYTES:
-            ScratchFile(directory, disk_bytes, is_reserved=budget_bytes is not None).close()
+            create_scratch_file(disk_bytes, is_stated=budget_bytes is not None).close()
     except AdmissionError as error:
         return Finding("Scratch space", "failed", str(error))
     except PinchError as error:

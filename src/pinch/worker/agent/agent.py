@@ -12,7 +12,6 @@ from pinch.common.errors import AdmissionError, NotFoundError, PinchError
 from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
-from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import is_immutable_version, parse_reference
 from pinch.model.protocol import Admission
@@ -22,6 +21,7 @@ from pinch.policy.scheduler.memory_pressure import reserve_process_memory
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.disk import DiskTier
+from pinch.worker.agent.disk_copier import DISK_TIMEOUT_SECONDS
 from pinch.worker.agent.driver import Driver
 from pinch.worker.agent.earlier_runs import SCAN_TIMEOUT_SECONDS, check_earlier_runs, list_exceeding_traces
 from pinch.worker.agent.guarded_arena import GuardedArena
@@ -33,14 +33,13 @@ from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.report import create_report
-from pinch.worker.agent.scratch import ScratchFile, get_cache_directory
+from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.agent.script_report import ScriptReporter
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.session_memory import CHECK_SECONDS, limit_session_memory
 from pinch.worker.agent.suspension import SuspensionMeter
 from pinch.worker.agent.traffic_notice import TrafficNotice
-from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.ipc import messages
@@ -69,6 +68,7 @@ class Agent:
         self,
         settings: AgentSettings,
         budget: Budget,
+        scratch_file: ScratchFile | None,
         listener: socket.socket,
         admissions: AdmissionClient,
         lease: "Lease | None",
@@ -89,23 +89,20 @@ class Agent:
         self._admissions = admissions
         if lease is not None:  # The shared store holds what the processes displace.
             budget = reserve_process_memory(budget, HeadroomGauge().limit_bytes)._replace(disk_slot_count=0)
-        self._scratch_file = None
-        if budget.disk_slot_count:
-            size, is_reserved = budget.disk_slot_count * BLOCK_BYTES, settings.budget_bytes is not None
-            self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
+        self._scratch_file = scratch_file
         self._arena = GuardedArena(budget.memory_slot_count)
-        disk_file = self._scratch_file if lease is None else lease.lane.store.file
         scheduler = Scheduler(budget)
         self._memory = MemoryMonitor(budget, scheduler, self._arena, self._schedule_step)
         self._fetch_processes = ProcessPool(
             settings.config.ca_certificate,
             self._arena.memory,
-            disk_file,
             settings.stall_timeout,
             self._memory.pressure,
         )
         self._memory.shortage_callbacks.append(self._fetch_processes.release_memory)
-        disk = DiskTier(self._arena, self._fetch_processes) if self._scratch_file else None
+        disk = None
+        if scratch_file is not None:
+            disk = DiskTier(scratch_file, budget.disk_slot_count, self._arena, scheduler, self._schedule_step)
         self._services = Services(
             settings,
             budget,
@@ -125,9 +122,7 @@ class Agent:
         self._lookahead = LookaheadAccess(settings.memory_scope, listener, memory_descriptor)
         self._suspension = SuspensionMeter(self._lookahead.owner_pid)
         address = listener.getsockname()[1:].decode()
-        self._shared_cache = (
-            None if lease is None else lease.create_cache(self._arena, self._services, self._fetch_processes)
-        )
+        self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
         self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
         self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
         self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)
@@ -135,7 +130,12 @@ class Agent:
         self._traffic_notice = TrafficNotice(self._services, self._sessions)
         self._services.fetcher.on_stall = self._reads.decline_readaheads
         self._server = ReaderServer(
-            listener, budget, self._arena.descriptors, self._handle_request, self._remove_reader
+            listener,
+            budget,
+            self._arena.descriptors,
+            disk.reader_descriptors if disk else [],
+            self._handle_request,
+            self._remove_reader,
         )
         self._poll_logs()
 

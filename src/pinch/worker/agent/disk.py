@@ -1,52 +1,95 @@
-"""The disk tier of a private agent: block slots in a scratch file."""
+"""The disk tier of a private agent: executes the scheduler's spills and loads (journal/cache-design.md)."""
 
-from collections.abc import Sequence
+import asyncio
+import functools
+import itertools
+from collections.abc import Callable
 
+from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES
 from pinch.policy.scheduler.instructions import Load, Spill
-from pinch.worker.fetch.disk_copier import LoadJob, SpillJob
-from pinch.worker.fetch.pool import ProcessPool
-from pinch.worker.ipc.arena import ArenaWriter
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.worker.agent.disk_copier import DiskCopier
+from pinch.worker.agent.scratch_file import ScratchFile
+from pinch.worker.ipc.arena import ArenaWriter, TableWriter
+
+MAX_SPILL_BATCH_BLOCKS = 16  # Smaller extents share a job, and a system call if they are adjacent on disk.
 
 
 class DiskTier:
-    def __init__(self, arena: ArenaWriter, processes: ProcessPool) -> None:
+    def __init__(
+        self,
+        file: ScratchFile,
+        slot_count: int,
+        arena: ArenaWriter,
+        scheduler: Scheduler,
+        schedule_step: Callable[[], None],
+    ) -> None:
+        self._table = TableWriter(slot_count, is_verified_on_read=file.is_buffered)
+        # With these, readers copy and verify the blocks that are in the page cache themselves.
+        self.reader_descriptors = [self._table.descriptor, file.descriptor] if file.is_buffered else []
         self._arena = arena
-        self._processes = processes
-        self._digests: dict[int, tuple[bytes, int]] = {}
+        self._scheduler = scheduler
+        self._schedule_step = schedule_step
+        self._copier = DiskCopier(file, arena.memory)
+        self._loop = asyncio.get_running_loop()
+        self._spills: list[Spill] = []
+        file.watch_free_space(lambda count: self._loop.call_soon_threadsafe(self._record_truncation, count))
 
-    async def spill_extents(self, spills: list[Spill]) -> list[tuple[range, bool]]:
-        """Return the parts of the extents, and whether each was written."""
-        disk_slots, slots, keys = sort_blocks(spills)
-        for disk_slot, slot in zip(disk_slots, slots, strict=True):
-            self._digests[disk_slot] = self._arena.get_digests([slot]), self._arena.get_byte_count([slot])
-        written_slots = set((await self._processes.run_disk_job(SpillJob(disk_slots, slots))).written_slots)
-        return [
-            (range(key, key + 1), slot in written_slots) for key, slot in zip(keys, disk_slots, strict=True)
-        ]
+    def start_spill(self, spill: Spill) -> None:
+        self._table.invalidate_slots(spill.disk_slots)
+        if not self._spills:
+            self._loop.call_soon(self._write_spills)
+        self._spills.append(spill)
+        if sum(len(item.slots) for item in self._spills) >= MAX_SPILL_BATCH_BLOCKS:
+            self._write_spills()
 
-    async def load_extents(self, loads: list[Load]) -> list[tuple[range, bool]]:
-        """Fill invalidated memory slots. Return the parts of the extents, and whether each was verified."""
-        disk_slots, slots, keys = sort_blocks(loads)
-        lengths = [self._digests[disk_slot][1] for disk_slot in disk_slots]
-        digests = (await self._processes.run_disk_job(LoadJob(disk_slots, slots, lengths))).digests
-        return [
-            (range(key, key + 1), self._publish_block(key, slot, disk_slot, digest))
-            for key, slot, disk_slot, digest in zip(keys, slots, disk_slots, digests, strict=True)
-        ]
+    def start_load(self, load: Load) -> None:
+        self._arena.invalidate_slots(load.slots)
+        byte_count, is_demand = (
+            self._table.get_byte_count(load.disk_slots),
+            self._scheduler.is_awaited(load.keys),
+        )
+        end_load = functools.partial(self._end_load, load, byte_count)
+        self._copier.read_slots(load.slots, load.disk_slots, byte_count, is_demand, end_load)
 
-    def _publish_block(self, key: int, slot: int, disk_slot: int, digest: bytes) -> bool:
-        """Show a loaded block to readers if `digest` is the one that it had when it was written."""
-        expected_digest, length = self._digests[disk_slot]
-        if digest != expected_digest:
-            return False
-        self._arena.publish_extent(key, [slot], digest, length)
-        return True
+    def _write_spills(self) -> None:
+        spills, self._spills = sorted(self._spills, key=lambda spill: spill.disk_slots[0]), []
+        if spills:
+            slots = [slot for spill in spills for slot in spill.slots]
+            disk_slots = [slot for spill in spills for slot in spill.disk_slots]
+            self._copier.write_slots(slots, disk_slots, functools.partial(self._end_spills, spills))
 
+    def _end_spills(self, spills: list[Spill], written_slots: set[int]) -> None:
+        arena = self._arena
+        for spill in spills:
+            if is_written := written_slots.issuperset(spill.disk_slots):
+                digests, byte_count = arena.get_digests(spill.slots), arena.get_byte_count(spill.slots)
+                self._table.publish_extent(spill.first_key, spill.disk_slots, digests, byte_count)
+            self._scheduler.complete_spill(spill.keys, is_written)
+        self._schedule_step()
 
-def sort_blocks(extents: Sequence[Load | Spill]) -> tuple[list[int], list[int], list[int]]:
-    """Return the disk slots, slots and keys, sorted so that adjacent disk slots share a system call."""
-    rows = [
-        row for extent in extents for row in zip(extent.disk_slots, extent.slots, extent.keys, strict=True)
-    ]
-    disk_slots, slots, keys = map(list, zip(*sorted(rows), strict=True))
-    return disk_slots, slots, keys
+    def _end_load(self, load: Load, byte_count: int, digests: list[bytes]) -> None:
+        """Publish the blocks whose `digests` are those that they had when they were written."""
+        expected = self._table.get_digests(load.disk_slots)
+        parts = [(True, len(digests))]
+        if b"".join(digests) != expected:
+            matches = (
+                digest == expected[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
+                for index, digest in enumerate(digests)
+            )
+            parts = [(is_match, len(list(group))) for is_match, group in itertools.groupby(matches)]
+        start = 0
+        for is_verified, count in parts:
+            part = slice(start, start + count)
+            if is_verified:
+                part_bytes = min(count * BLOCK_BYTES, byte_count - start * BLOCK_BYTES)
+                self._arena.publish_extent(
+                    load.first_key + start, load.slots[part], b"".join(digests[part]), part_bytes
+                )
+            self._scheduler.complete_load(load.keys[part], is_verified)
+            start += count
+        self._schedule_step()
+
+    def _record_truncation(self, slot_count: int) -> None:
+        self._scheduler.truncate_disk(slot_count)
+        self._schedule_step()

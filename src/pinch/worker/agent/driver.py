@@ -2,14 +2,14 @@
 
 import functools
 import os
-from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, TypeVar
+from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, ChunkReference
 from pinch.model.manifest import File, PageMissingError
-from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
+from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.session import Services, Session
@@ -24,9 +24,6 @@ if TYPE_CHECKING:
 DEMAND_TRANSFER_BLOCKS = 8
 MIN_SPLIT_BLOCKS = 3  # A smaller demand gains less from a second node than the request costs.
 PREFETCH_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
-MAX_DISK_BATCH_BLOCKS = 16
-
-DiskInstruction = TypeVar("DiskInstruction", Load, Spill)
 
 
 def locate_block(session: Session, key: int) -> tuple[File, int, ChunkReference]:
@@ -170,23 +167,18 @@ class Driver:
         return key not in session.read_blocks and session in self._guarded_sessions
 
     def _execute_instructions(self, instructions: list[Instruction], on_reply: Callable[[int], None]) -> None:
-        loads, spills = [], []
         for instruction in instructions:
             if isinstance(instruction, Reply):
                 on_reply(instruction.request_id)
             elif isinstance(instruction, Fetch):
                 self.arena.invalidate_slots(instruction.slots)
                 self._start_fetch(instruction)
-            elif isinstance(instruction, Load):
-                self.arena.invalidate_slots(instruction.slots)
-                loads.append(instruction)
             else:
-                spills.append(instruction)
-        if self._disk is not None:
-            for load_batch in split_batches(loads):
-                self.services.start_task(self._load_blocks(self._disk, load_batch))
-            for spill_batch in split_batches(spills):
-                self.services.start_task(self._spill_blocks(self._disk, spill_batch))
+                assert self._disk is not None
+                if isinstance(instruction, Load):
+                    self._disk.start_load(instruction)
+                else:
+                    self._disk.start_spill(instruction)
 
     def _start_fetch(self, fetch: Fetch) -> None:
         session = self._sessions[fetch.first_key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
@@ -209,23 +201,3 @@ class Driver:
             receiver.start_transfers(receiver.indexes)
         else:
             self.shared_cache.start_fetch(receiver)
-
-    async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
-        for keys, is_verified in await disk.load_extents(loads):
-            self.services.scheduler.complete_load(keys, is_verified)
-        self.services.schedule_step()
-
-    async def _spill_blocks(self, disk: DiskTier, spills: list[Spill]) -> None:
-        for keys, is_written in await disk.spill_extents(spills):
-            self.services.scheduler.complete_spill(keys, is_written)
-        self.services.schedule_step()
-
-
-def split_batches(instructions: list[DiskInstruction]) -> Iterator[list[DiskInstruction]]:
-    """Yield batches in the order of use. Each ends once it has MAX_DISK_BATCH_BLOCKS blocks."""
-    start = block_count = 0
-    for stop, instruction in enumerate(instructions, 1):
-        block_count += len(instruction.slots)
-        if block_count >= MAX_DISK_BATCH_BLOCKS or stop == len(instructions):
-            yield instructions[start:stop]
-            start, block_count = stop, 0

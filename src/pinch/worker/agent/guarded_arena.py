@@ -16,6 +16,7 @@ class GuardedArena(ArenaWriter):
     def set_guard(self, is_withheld: Callable[[int], bool] | None) -> None:
         """Withhold the present and future blocks whose keys satisfy `is_withheld`, and no others."""
         self._is_withheld = is_withheld
+        self.guard_flag[0] = is_withheld is not None
         for slot in range(self.slot_count):
             self.review_slot(slot)
 

@@ -139,16 +139,24 @@ async def serve(
             stack.push_async_callback(admissions.withdraw_unclaimed)
             await import_modules()
             from pinch.worker.agent.agent import Agent
-            from pinch.worker.agent.scratch import resolve_budget_with_timeout
+            from pinch.worker.agent.scratch import create_cache_with_timeout
 
-            budget = (
-                lease.budget if lease else await resolve_budget_with_timeout(launch.settings.budget_bytes)
-            )
+            if lease:
+                budget, scratch_file = lease.budget, None
+            else:
+                budget, scratch_file = await create_cache_with_timeout(launch.settings.budget_bytes)
             gc.freeze()
             gc.set_threshold(20_000)
             gc.enable()
             agent = Agent(
-                launch.settings, budget, listener, admissions, lease, launch.memory_descriptor, launch.script
+                launch.settings,
+                budget,
+                scratch_file,
+                listener,
+                admissions,
+                lease,
+                launch.memory_descriptor,
+                launch.script,
             )
             stack.push_async_callback(agent.close, exit_status=1)
             stack.callback(agent.report_script, exit_status=None)

@@ -1,10 +1,9 @@
-"""Scratch space: where it is, how much of it a cache takes by default, and the cache's file in it."""
+"""Scratch space: where it is, and how much of it and of the memory a cache takes."""
 
 import asyncio
 import contextlib
 import errno
 import fcntl
-import io
 import mmap
 import os
 import struct
@@ -16,13 +15,13 @@ from pinch.common.system.linux import F_GET_SEALS, get_file_system_type
 from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import read_descriptor_device, read_process_file
-from pinch.common.system.resources import get_file_size_limit, get_memory_limit
+from pinch.common.system.resources import count_slurm_tasks, get_file_size_limit, get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
-from pinch.policy.scheduler.memory_pressure import reserve_process_memory
-from pinch.worker.fetch.block_file import BlockFile, get_free_bytes
-from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
+from pinch.policy.scheduler.memory_pressure import SMALL_WORKER_BYTES, reserve_process_memory
+from pinch.worker.agent.disk_copier import DISK_TIMEOUT_SECONDS
+from pinch.worker.agent.scratch_file import ScratchFile, create_unnamed_file, get_free_bytes
 
 MAX_DEFAULT_MEMORY_BYTES = 2 << 30
 # The tables of a disk tier this many times the memory take, with their margin, 28% of that memory.
@@ -54,32 +53,35 @@ def create_cache_directory() -> Path:
     return directory
 
 
-def get_default_budget_bytes() -> int:
-    """Return a quarter of the memory limit plus half of the free scratch space, each up to its maximum."""
-    memory_bytes = get_default_memory_bytes()
+def get_default_budget_bytes(memory_bytes: int) -> int:
+    """Return `memory_bytes` plus half of the free scratch space, up to its maximum."""
     directory = create_cache_directory()
     max_disk_bytes = min(MAX_DEFAULT_DISK_RATIO * memory_bytes, get_file_size_limit())
     return memory_bytes + min(get_free_disk_bytes(directory) // 2, max_disk_bytes)
 
 
-def get_max_memory_bytes() -> int:
-    """Return the most that a memory tier, which is one memory file, may take."""
+def get_max_memory_bytes(is_shared: bool = False) -> int:
+    """Return the most that a memory tier, which is one memory file, may take.
+
+    The tasks of a batch job share its memory. Each has a cache of its own, unless that `is_shared`.
+    """
     if (max_file_bytes := get_file_size_limit()) < MIN_BUDGET_BYTES:
         raise AdmissionError(
             f"the cache needs a memory file of {format_size(MIN_BUDGET_BYTES)}, but `ulimit -f` allows "
             f"{format_size(max_file_bytes)}: raise that limit"
         )
-    return min(get_memory_limit() // 4, max_file_bytes)
+    return min(get_memory_limit(1 if is_shared else count_slurm_tasks()) // 4, max_file_bytes)
 
 
-def get_default_memory_bytes() -> int:
-    return max(min(get_max_memory_bytes(), MAX_DEFAULT_MEMORY_BYTES), MIN_BUDGET_BYTES)
+def get_default_memory_bytes(is_shared: bool = False) -> int:
+    return max(min(get_max_memory_bytes(is_shared), MAX_DEFAULT_MEMORY_BYTES), MIN_BUDGET_BYTES)
 
 
 def resolve_budget(budget_bytes: int | None) -> Budget:
     """Return the budget of a private agent. None stands for the default."""
     if budget_bytes is None:
-        return divide_budget(get_default_budget_bytes(), get_default_memory_bytes())
+        memory_bytes = get_default_memory_bytes()
+        return divide_budget(get_default_budget_bytes(memory_bytes), memory_bytes)
     budget = divide_budget(budget_bytes, get_max_memory_bytes())
     if excess_bytes := budget_bytes - budget.total_bytes:
         directory, disk_bytes = create_cache_directory(), budget.disk_slot_count * BLOCK_BYTES + excess_bytes
@@ -110,41 +112,27 @@ def create_budget_without_disk(budget_bytes: int | None) -> Budget:
     return divide_budget(total_bytes, get_max_memory_bytes())._replace(disk_slot_count=0)
 
 
-async def resolve_budget_with_timeout(budget_bytes: int | None) -> Budget:
-    """Like `resolve_budget`, but without a disk tier if creating a scratch file exceeds the disk's timeout.
-
-    On a small worker, Pinch's processes displace a part of the memory tier if the disk has room for it.
-    The reservation of `budget_bytes` has no timeout, since a healthy disk may take long for it.
-    """
-    limit_bytes = HeadroomGauge().limit_bytes
-    if (
-        budget_bytes is None
-        or reserve_process_memory(
-            divide_budget(budget_bytes, get_max_memory_bytes()), limit_bytes
-        ).disk_slot_count
-    ):
-        try:
-            await asyncio.wait_for(asyncio.to_thread(probe_scratch_disk), DISK_TIMEOUT_SECONDS)
-        except TimeoutError:
-            print_notice(f"{HUNG_DISK_MESSAGE}, so the cache has no disk tier. {HUNG_DISK_REMEDY}")
-            return create_budget_without_disk(budget_bytes)
-    budget = resolve_budget(budget_bytes)
+def create_cache(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:
+    """On a small worker, Pinch's processes displace a part of the memory tier if the disk has room for it."""
+    budget, limit_bytes = resolve_budget(budget_bytes), HeadroomGauge().limit_bytes
     fitted_budget = reserve_process_memory(budget, limit_bytes)
-    if fitted_budget.disk_slot_count > budget.disk_slot_count:
-        max_disk_bytes = min(get_free_disk_bytes(get_cache_directory()), get_file_size_limit())
-        if fitted_budget.disk_slot_count * BLOCK_BYTES > max_disk_bytes:
-            return budget
-    return fitted_budget
+    if fitted_budget.disk_slot_count == budget.disk_slot_count or (
+        fitted_budget.disk_slot_count * BLOCK_BYTES
+        <= min(get_free_disk_bytes(create_cache_directory()), get_file_size_limit())
+    ):
+        budget = fitted_budget
+    if not (size := budget.disk_slot_count * BLOCK_BYTES):
+        return budget, None
+    return budget, create_scratch_file(size, budget_bytes is not None, limit_bytes < SMALL_WORKER_BYTES)
 
 
-def create_unnamed_file(directory: Path) -> io.FileIO:
-    """Importing tempfile would delay every run's start, since it loads three compression libraries."""
+async def create_cache_with_timeout(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:
+    """Like `create_cache`, but without a disk tier if the scratch disk hangs."""
     try:
-        return io.FileIO(os.open(directory, os.O_TMPFILE | os.O_RDWR | os.O_EXCL, 0o600), "r+")
-    except OSError:  # NFS has no O_TMPFILE.
-        import tempfile
-
-        return tempfile.TemporaryFile(dir=directory, buffering=0)
+        return await asyncio.wait_for(asyncio.to_thread(create_cache, budget_bytes), DISK_TIMEOUT_SECONDS)
+    except TimeoutError:
+        print_notice(f"{HUNG_DISK_MESSAGE}, so the cache has no disk tier. {HUNG_DISK_REMEDY}")
+        return create_budget_without_disk(budget_bytes), None
 
 
 def get_free_disk_bytes(directory: Path) -> int:
@@ -208,38 +196,21 @@ def is_overlay_on_tmpfs(descriptor: int) -> bool:
     return False
 
 
-class ScratchFile(BlockFile):
-    """A file that bypasses the page cache. It has no name, so no way of ending a process leaves it behind.
-
-    A budget that the user gave is reserved at once. A default one takes space as it fills, and stops
-    growing before the disk is full, since the analysis and other jobs write there too.
-    """
-
-    def __init__(self, directory: Path, size: int, is_reserved: bool) -> None:
-        try:
-            directory.mkdir(parents=True, exist_ok=True)
-            self._file: io.FileIO = create_unnamed_file(directory)
-            super().__init__(self._file.fileno(), 0 if is_reserved else size // 2)
-            if (free_bytes := get_free_bytes(self.descriptor)) < size and is_reserved:
-                raise OSError(0, f"only {format_size(free_bytes)} are free")
-            if (max_file_bytes := get_file_size_limit()) < size and is_reserved:
-                raise OSError(0, f"`ulimit -f` allows a file of {format_size(max_file_bytes)}")
-            if size > get_memory_limit() // 4 and is_in_memory(self.descriptor, directory):
-                raise OSError(0, "it is a tmpfs, whose files count towards the memory limit")
-            if is_reserved:
-                os.posix_fallocate(self.descriptor, 0, size)
-        except OSError as error:
-            raise AdmissionError(
-                f"the cache budget needs {format_size(size)} of scratch space in {directory}: "
-                f"{error.strerror}. Lower --cache-budget, or set PINCH_CACHE_DIR to another directory"
-            ) from None
-        with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
-            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
-
-    def close(self) -> None:
-        self._file.close()
-
-    def discard_content(self) -> None:
-        """Free the space. Unlike `close`, this is safe while other threads use the descriptor."""
-        with contextlib.suppress(OSError):
-            os.ftruncate(self.descriptor, 0)
+def create_scratch_file(size: int, is_stated: bool, is_buffered: bool = False) -> ScratchFile:
+    """Raise AdmissionError unless the directory can hold a file of `size`. `is_stated`: the user chose it."""
+    directory = get_cache_directory()
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        file = ScratchFile(directory, size, is_buffered)
+        if (free_bytes := get_free_bytes(file.descriptor)) < size and is_stated:
+            raise OSError(0, f"only {format_size(free_bytes)} are free")
+        if (max_file_bytes := get_file_size_limit()) < size:
+            raise OSError(0, f"`ulimit -f` allows a file of {format_size(max_file_bytes)}")
+        if size > get_memory_limit() // 4 and is_in_memory(file.descriptor, directory):
+            raise OSError(0, "it is a tmpfs, whose files count towards the memory limit")
+    except OSError as error:
+        raise AdmissionError(
+            f"the cache budget needs {format_size(size)} of scratch space in {directory}: "
+            f"{error.strerror}. Lower --cache-budget, or set PINCH_CACHE_DIR to another directory"
+        ) from None
+    return file

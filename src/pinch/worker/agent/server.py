@@ -73,6 +73,7 @@ class ReaderServer:
         listener: socket.socket,
         budget: Budget,
         arena_descriptors: list[int],
+        disk_descriptors: list[int],
         on_request: Callable[[Reader, int, Request], None],
         on_disconnect: Callable[[Reader], None],
     ) -> None:
@@ -86,7 +87,7 @@ class ReaderServer:
         log_count = budget.log_bytes // LOG_BYTES
         os.ftruncate(log_descriptor, log_count * LOG_BYTES)
         self._log_memory = memoryview(mmap.mmap(log_descriptor, 0))
-        self._descriptors = [*arena_descriptors, log_descriptor]
+        self._descriptors = [*arena_descriptors, log_descriptor, *disk_descriptors]
         self._free_log_indexes = list(reversed(range(log_count)))
         self._logs: dict[int, AccessLog] = {}
         self._accept_failure_count = 0
@@ -144,6 +145,7 @@ class ReaderServer:
             PROTOCOL_VERSION,
             os.environb.get(b"PINCH_CONFIG", b""),
             is_transient,
+            budget.disk_slot_count,
         )
         reader = Reader(connection, log_index)
         self.readers.add(reader)

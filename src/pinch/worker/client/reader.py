@@ -18,7 +18,7 @@ from pinch.model.access import Extent
 from pinch.model.digest import BLOCK_BYTES, ChunkReference
 from pinch.model.manifest import MAX_PATH_BYTES, File, Manifest, Page, PageMissingError, decode_page
 from pinch.worker.ipc.access_log import AccessLog
-from pinch.worker.ipc.arena import ArenaReader
+from pinch.worker.ipc.arena import ArenaReader, DiskReader
 from pinch.worker.ipc.channel import DESCRIPTOR_COUNT, Channel
 from pinch.worker.ipc.messages import (
     MAX_MESSAGE_BYTES,
@@ -27,6 +27,7 @@ from pinch.worker.ipc.messages import (
     Failure,
     GetFailure,
     GetPage,
+    Greeting,
     Hint,
     InlineRead,
     OpenedVersion,
@@ -59,7 +60,7 @@ class ThreadState:
             # The kernel drops the descriptors that exceed the process's limit.
             if len(self.channel.descriptors) < DESCRIPTOR_COUNT:
                 raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
-            client.map_memory(self.channel.descriptors, greeting.slot_count)
+            client.map_memory(self.channel.descriptors, greeting)
         finally:
             self.channel.close_descriptors()
         log_memory = memoryview(client.log_mapping)
@@ -83,11 +84,12 @@ class AgentClient:
     def handle_error(self, error: PinchError) -> None:
         """Called with each error of a channel before it is raised. The handles' subclass records it."""
 
-    def map_memory(self, descriptors: list[int], slot_count: int) -> None:
+    def map_memory(self, descriptors: list[int], greeting: Greeting) -> None:
         if not hasattr(self, "arena"):
-            table_descriptor, memory_descriptor, log_descriptor = descriptors
+            table_descriptor, memory_descriptor, log_descriptor, *others = descriptors
             self.log_mapping = mmap.mmap(log_descriptor, 0)
-            self.arena = ArenaReader(table_descriptor, memory_descriptor, slot_count)
+            disk = DiskReader(others[0], others[1], greeting.disk_slot_count) if len(others) == 2 else None
+            self.arena = ArenaReader(table_descriptor, memory_descriptor, greeting.slot_count, disk)
 
     def get_thread_state(self) -> ThreadState:
         try:

@@ -9,7 +9,6 @@ import msgspec
 
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import ChunkReference
-from pinch.worker.fetch.disk_copier import DiskResult, LoadJob, SpillJob
 from pinch.worker.fetch.response import Outcome
 
 LENGTH_BYTES = 4
@@ -21,13 +20,11 @@ class Message(msgspec.Struct, tag=True, array_like=True, gc=False):
 
 
 class Setup(Message):
-    """The first job. The process has inherited the descriptors."""
+    """The first job. The process has inherited the descriptor."""
 
     ca_certificate: str
     memory_descriptor: int
     slot_count: int
-    disk_descriptor: int | None = None
-    min_free_disk_bytes: int = 0
 
 
 class RangeJob(Message):
@@ -81,8 +78,8 @@ class Status(Message):
     silences: list[tuple[str, bytes, float, float]]
 
 
-Job = Setup | RangeJob | Cancel | Connect | Disconnect | Poll | SpillJob | LoadJob
-Result = Done | Outcome | Progress | Status | DiskResult
+Job = Setup | RangeJob | Cancel | Connect | Disconnect | Poll
+Result = Done | Outcome | Progress | Status
 
 
 class MessageStream:

@@ -13,8 +13,6 @@ from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.sources import Source
 from pinch.policy.scheduler.memory_pressure import MemoryPressure
 from pinch.worker.fetch import scaling
-from pinch.worker.fetch.block_file import BlockFile
-from pinch.worker.fetch.disk_copier import DiskCopier, DiskResult, LoadJob, SpillJob
 from pinch.worker.ipc.slot_memory import SlotMemory
 
 if TYPE_CHECKING:
@@ -25,7 +23,7 @@ RESPONSE_TIMEOUT_SECONDS = 1
 START_TIMEOUT_SECONDS = 10
 EXIT_TIMEOUT_SECONDS = 2
 MAX_RESTART_DELAY_SECONDS = 60
-PROCESS_BYTES = 28 << 20  # With its socket and disk buffers.
+PROCESS_BYTES = 28 << 20  # With its socket buffers.
 
 
 class ProcessPool:
@@ -33,14 +31,12 @@ class ProcessPool:
         self,
         ca_certificate: str,
         memory: SlotMemory,
-        disk_file: BlockFile | None,
         stall_timeout: float,
         pressure: MemoryPressure,
     ) -> None:
         self._pressure = pressure
         self._ca_certificate = ca_certificate
         self._memory = memory
-        self._disk_file = disk_file
         self._timeout_seconds = min(RESPONSE_TIMEOUT_SECONDS, stall_timeout / 4)
         self._fixed_count = scaling.read_fixed_count()
         self._target_count = self._fixed_count or 0
@@ -58,7 +54,7 @@ class ProcessPool:
             self._check_processes()
 
     def record_bytes(self, byte_count: int) -> None:
-        """Count bytes that came from the network or the disk tier."""
+        """Count bytes that came from the network."""
         self._sample_bytes += byte_count
         now = time.monotonic()
         if self._fixed_count is not None or (seconds := now - self._sample_time) < scaling.SAMPLE_SECONDS:
@@ -101,22 +97,6 @@ class ProcessPool:
         finish_move = functools.partial(self._finish_move, source, lightest.process_id)
         lightest.submit_job(Connect(source.address, source.fingerprint), finish_move)
         return current
-
-    async def run_disk_job(self, job: SpillJob | LoadJob) -> DiskResult:
-        """A job may be repeated, since only its result ends the reservation of its slots."""
-        if isinstance(job, LoadJob):
-            self.record_bytes(sum(job.lengths))
-        while (process := self.choose_idle_process()) is not None:
-            future: asyncio.Future[DiskResult | None] = self._loop.create_future()
-            process.submit_job(job, future.set_result)
-            if (result := await future) is not None:
-                return result
-        return await self._disk_copier.run_job(job)
-
-    @functools.cached_property
-    def _disk_copier(self) -> DiskCopier:
-        assert self._disk_file is not None
-        return DiskCopier(self._disk_file, self._memory)
 
     def choose_idle_process(self) -> "FetchProcess | None":
         return min(self._list_ready(), key=lambda process: process.job_count, default=None)
@@ -183,8 +163,6 @@ class ProcessPool:
         from pinch.worker.fetch.remote import FetchProcess
 
         setup = Setup(self._ca_certificate, self._memory.descriptor, self._memory.slot_count)
-        if (file := self._disk_file) is not None:
-            setup.disk_descriptor, setup.min_free_disk_bytes = file.descriptor, file.min_free_bytes
         try:
             process = FetchProcess(setup, self._remove_process)
         except OSError:  # A limit on processes or descriptors.

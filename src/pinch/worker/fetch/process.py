@@ -1,4 +1,4 @@
-"""A fetch process: it receives ranges and copies disk blocks into the slots that the agent names.
+"""A fetch process: it receives ranges into the slots that the agent names.
 
 It decides nothing and publishes no slot. It ends with its standard input, the connection to the agent.
 """
@@ -23,8 +23,6 @@ from pinch.common.system.threads import reduce_thread_address_space
 from pinch.common.transport.sources import SourcePool
 from pinch.common.transport.tls import create_client_context
 from pinch.worker.fetch import jobs
-from pinch.worker.fetch.block_file import BlockFile
-from pinch.worker.fetch.disk_copier import DiskCopier, LoadJob, SpillJob
 from pinch.worker.fetch.response import PROGRESS_BLOCKS, Destination
 from pinch.worker.ipc.slot_memory import SlotMemory
 
@@ -32,9 +30,8 @@ Reply = Callable[[jobs.Result], None]
 
 
 class JobRunner:
-    _sources: SourcePool  # These three come from the Setup.
+    _sources: SourcePool  # These two come from the Setup.
     _memory: SlotMemory
-    _disk_copier: DiskCopier
 
     def __init__(self, connection: socket.socket) -> None:
         self._stream = jobs.MessageStream(connection, jobs.Job, self._start_job, lambda: os._exit(0))
@@ -46,8 +43,6 @@ class JobRunner:
         match job:
             case jobs.RangeJob():
                 self._request_range(job, reply)
-            case SpillJob() | LoadJob():
-                self._start_task(self._disk_copier.run_job(job), reply)
             case jobs.Poll():
                 for destination_id in job.ended_destination_ids:
                     del self._destinations[destination_id]
@@ -64,9 +59,6 @@ class JobRunner:
             case jobs.Setup():
                 self._sources = SourcePool(create_client_context(job.ca_certificate))
                 self._memory = SlotMemory(job.memory_descriptor, job.slot_count)
-                if job.disk_descriptor is not None:
-                    file = BlockFile(job.disk_descriptor, job.min_free_disk_bytes)
-                    self._disk_copier = DiskCopier(file, self._memory)
                 reply(jobs.Done())
 
     def _request_range(self, job: jobs.RangeJob, reply: Reply) -> None:

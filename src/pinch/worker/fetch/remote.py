@@ -48,10 +48,8 @@ class FetchProcess:
                 [sys.executable, "-I", "-S", "-c", BOOTSTRAP, str(Path(__file__).parents[3]), *import_path],
                 stdin=child_connection.fileno(),
                 stdout=subprocess.DEVNULL,
-                stderr=subprocess.PIPE,  # On a hung disk, it would keep the run's standard error open.
-                pass_fds=[
-                    item for item in (setup.memory_descriptor, setup.disk_descriptor) if item is not None
-                ],
+                stderr=subprocess.PIPE,
+                pass_fds=[setup.memory_descriptor],
                 restore_signals=False,
             )
         self._stream = jobs.MessageStream(connection, jobs.Result, self._deliver_result, self._start_reaping)

@@ -1,4 +1,4 @@
-"""The table of the memory tier: which block each slot holds, in shared memory and with no locks.
+"""The table of a cache tier: which block each slot holds, in shared memory and with no locks.
 
 Each slot has a tag and a generation. The tag is the block's key minus the slot's number, so adjacent blocks
 in adjacent slots have equal tags, and one comparison checks a whole run. A hash table with one row for each
@@ -8,21 +8,25 @@ The agent clears a slot's tag and changes its generation before the slot is writ
 bytes are verified. A reader notes the generations, checks the tags, copies, and checks the generations again.
 That relies on the order of loads and stores on x86. Elsewhere the reader also checks its copy against the
 slot's seal, which proves the copy's key and content in any order of loads and stores.
+
+The disk tier has a table of the same kind. Its blocks are always checked against their seals.
 """
 
 import itertools
 import mmap
 import os
 import sys
+import weakref
 from array import array
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from blake3 import blake3
 
-from pinch.common.system.linux import create_memory_file
+from pinch.common.system.linux import RWF_NOWAIT, create_memory_file
+from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.model.access import BLOCK_INDEX_BITS
-from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, BLOCKS_PER_CHUNK, DIGEST_BYTES, hash_block
+from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, BLOCKS_PER_CHUNK, DIGEST_BYTES, Buffer, hash_block
 from pinch.worker.ipc.slot_memory import SlotMemory, create_slot_memory, group_slots
 
 HAS_TOTAL_STORE_ORDER = os.uname().machine == "x86_64"
@@ -45,26 +49,26 @@ def repeat_word(value: int, count: int) -> bytes:
 
 
 def list_column_offsets(slot_count: int) -> list[int]:
-    """Return where each column of `Arena` starts, and last the table's size."""
+    """Return where each column of `Table` starts, and last the table's size."""
     row_count = slot_count + 1  # Every block may be of another chunk. Unused rows take no memory.
-    sizes = [2 * WORD_BYTES, WORD_BYTES, WORD_BYTES]
+    sizes = [2 * WORD_BYTES, 2 * WORD_BYTES, WORD_BYTES]
     sizes += [WORD_BYTES * (slot_count + 1), WORD_BYTES * slot_count, DIGEST_BYTES * slot_count]
     sizes += [WORD_BYTES * row_count, 4 * slot_count, 4 * row_count, 4 * (2 * slot_count + 1)]
     return [0, *itertools.accumulate([*sizes, 4 * BLOCKS_PER_CHUNK * row_count])]
 
 
-class Arena:
+class Table:
     """Rows are numbered from 1, and tags are positive, so that new memory is an empty table."""
 
-    def __init__(self, descriptor: int, memory: SlotMemory, access: int) -> None:
-        self.memory = memory
-        self.slot_count = memory.slot_count
+    def __init__(self, descriptor: int, slot_count: int, access: int) -> None:
+        self.slot_count = slot_count
         self._table = mmap.mmap(descriptor, 0, access=access)
         offsets = list_column_offsets(self.slot_count)
         columns = [memoryview(self._table)[start:stop] for start, stop in itertools.pairwise(offsets)]
         # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
         self.fetch_counters = columns[0].cast("q")
-        self.failure_flag = columns[1].cast("q")
+        self.failure_flag = columns[1].cast("q")[:1]
+        self.guard_flag = columns[1].cast("q")[1:]  # Set while the first read of a block must be a demand.
         self._verification_flag = columns[2].cast("q")
         self._tags = columns[3].cast("Q")  # A last tag of 0 ends every run.
         self._tag_offset, self._generation_offset, self._seal_offset = offsets[3:6]
@@ -82,17 +86,14 @@ class Arena:
         return 0
 
 
-class ArenaWriter(Arena):
+class TableWriter(Table):
     """The agent's side. A block is in at most one slot."""
 
-    def __init__(
-        self, slot_count: int, memory: SlotMemory | None = None, is_verified_on_read: bool = False
-    ) -> None:
-        """With `is_verified_on_read`, readers hash what they copy, as a `memory` on a disk requires."""
-        descriptor = create_memory_file("pinch-table")
-        os.ftruncate(descriptor, list_column_offsets(slot_count)[-1])
-        super().__init__(descriptor, memory or create_slot_memory(slot_count), mmap.ACCESS_WRITE)
-        self.descriptors = [descriptor, self.memory.descriptor]  # The arguments of ArenaReader.
+    def __init__(self, slot_count: int, is_verified_on_read: bool = False) -> None:
+        """With `is_verified_on_read`, readers hash what they copy."""
+        self.descriptor = create_memory_file("pinch-table")
+        os.ftruncate(self.descriptor, list_column_offsets(slot_count)[-1])
+        super().__init__(self.descriptor, slot_count, mmap.ACCESS_WRITE)
         self._verification_flag[0] = is_verified_on_read or not HAS_TOTAL_STORE_ORDER
         self._stored_tags = array("Q", bytes(WORD_BYTES * slot_count))  # Including those of hidden slots.
         self._digests = mmap.mmap(-1, DIGEST_BYTES * slot_count, mmap.MAP_PRIVATE)
@@ -149,16 +150,6 @@ class ArenaWriter(Arena):
                     self._remove_from_rows(tag + slot - self.slot_count, count)
                 slot += count
 
-    def release_slots(self, slots: Sequence[int]) -> None:
-        """Free the memory of slots that nothing writes. A reader that copies one sees its new generation."""
-        self.invalidate_slots(slots)
-        self.memory.release_slots(slots)
-
-    def discard_slots(self, slots: range) -> None:
-        """Free the memory of adjacent slots at the end of a run. No slot is published afterwards."""
-        self._is_closed = True
-        self.release_slots(slots)
-
     def get_key(self, slot: int) -> int | None:
         """Return the key of the block in `slot`, even if it is hidden."""
         tag = self._stored_tags[slot]
@@ -214,54 +205,28 @@ class ArenaWriter(Arena):
                 self._free_rows.append(row)
 
 
-class ArenaReader(Arena):
-    def __init__(self, table_descriptor: int, memory_descriptor: int, slot_count: int) -> None:
-        memory = SlotMemory(memory_descriptor, slot_count, mmap.ACCESS_READ)
-        super().__init__(table_descriptor, memory, mmap.ACCESS_READ)
+class ArenaWriter(TableWriter):
+    """The memory tier: its table and its slots."""
 
-    def copy_range(
-        self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result]
-    ) -> Result | None:
-        """Return `copy(pieces)`, or None if a block is absent or changed: the copy is then invalid."""
-        data, is_verifying = self.memory.view, self._verification_flag[0]
-        if IS_FREE_THREADED:  # Without the GIL, threads that slice one memoryview corrupt its export count.
-            data = memoryview(self.memory.mapping)
-        key = (file_id << BLOCK_INDEX_BITS) + (offset >> BLOCK_SHIFT)
-        start = offset & BLOCK_OFFSET_MASK
-        end = start + length
-        pieces = []
-        runs = []
-        while end > 0:
-            slot, generations = run = self._find_run(key, BLOCK_BYTES if is_verifying else end)
-            if not generations:
-                return None
-            base, run_bytes = slot << BLOCK_SHIFT, len(generations) * (BLOCK_BYTES // WORD_BYTES)
-            if not is_verifying:
-                pieces.append(data[base + start : base + (end if end < run_bytes else run_bytes)])
-            elif (block := self._copy_verified_block(slot, key)) is not None:
-                pieces.append(memoryview(block)[start:end])
-            else:
-                return None
-            runs.append(run)
-            key += run_bytes >> BLOCK_SHIFT
-            start = 0
-            end -= run_bytes
-        result = copy(pieces)
-        for slot, generations in runs:
-            start = self._generation_offset + slot * WORD_BYTES
-            if self._table[start : start + len(generations)] != generations:
-                return None
-        return result
+    def __init__(self, slot_count: int, is_verified_on_read: bool = False) -> None:
+        super().__init__(slot_count, is_verified_on_read)
+        self.memory = create_slot_memory(slot_count)
+        self.descriptors = [self.descriptor, self.memory.descriptor]  # The arguments of ArenaReader.
 
-    def count_cached_bytes(self, file_id: int, offset: int, length: int) -> int:
-        """Return the length of the range's prefix that is in the cache now."""
-        position, end = offset & ~BLOCK_OFFSET_MASK, offset + length
-        while position < end:
-            key = (file_id << BLOCK_INDEX_BITS) + (position >> BLOCK_SHIFT)
-            if not (generations := self._find_run(key, end - position)[1]):
-                break
-            position += len(generations) * (BLOCK_BYTES // WORD_BYTES)
-        return max(min(position, end) - offset, 0)
+    def release_slots(self, slots: Sequence[int]) -> None:
+        """Free the memory of slots that nothing writes. A reader that copies one sees its new generation."""
+        self.invalidate_slots(slots)
+        self.memory.release_slots(slots)
+
+    def discard_slots(self, slots: range) -> None:
+        """Free the memory of adjacent slots at the end of a run. No slot is published afterwards."""
+        self._is_closed = True
+        self.release_slots(slots)
+
+
+class TableReader(Table):
+    def __init__(self, descriptor: int, slot_count: int) -> None:
+        super().__init__(descriptor, slot_count, mmap.ACCESS_READ)
 
     def _find_run(self, key: int, max_bytes: int) -> tuple[int, bytes]:
         """Return the slot of `key`, and the generation of each adjacent slot that continues its blocks."""
@@ -283,8 +248,95 @@ class ArenaReader(Arena):
             count -= 1 + (difference.bit_length() - 1) // (8 * WORD_BYTES)
         return slot, generations[: count * WORD_BYTES]
 
-    def _copy_verified_block(self, slot: int, key: int) -> bytes | None:
-        start, seal_offset = slot << BLOCK_SHIFT, self._seal_offset + slot * DIGEST_BYTES
+    def _matches_seal(self, slot: int, key: int, block: Buffer) -> bool:
+        offset = self._seal_offset + slot * DIGEST_BYTES
+        return create_seal(key, hash_block(block)) == self._table[offset : offset + DIGEST_BYTES]
+
+
+class DiskReader(TableReader):
+    """Reads the disk tier's blocks from the page cache. It never waits for the disk, which may hang."""
+
+    def __init__(self, table_descriptor: int, file_descriptor: int, slot_count: int) -> None:
+        super().__init__(table_descriptor, slot_count)
+        self._descriptor = os.dup(file_descriptor)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
+
+    def has_block(self, key: int) -> bool:
+        return bool(self._find_run(key, BLOCK_BYTES)[1])
+
+    def read_block(self, key: int) -> bytearray | None:
+        """Return None if the block is absent or fails its check. A demand then loads or fetches it."""
+        slot, generations = self._find_run(key, BLOCK_BYTES)
+        if not generations:
+            return None
+        block = bytearray(self._lengths[slot])
+        try:
+            os.preadv(self._descriptor, [block], slot << BLOCK_SHIFT, RWF_NOWAIT)
+        except OSError as error:
+            if is_from_signal_handler(error):
+                raise
+            return None
+        return block if self._matches_seal(slot, key, block) else None
+
+
+class ArenaReader(TableReader):
+    def __init__(
+        self, table_descriptor: int, memory_descriptor: int, slot_count: int, disk: DiskReader | None = None
+    ) -> None:
+        super().__init__(table_descriptor, slot_count)
+        self.memory = SlotMemory(memory_descriptor, slot_count, mmap.ACCESS_READ)
+        self._disk = disk
+
+    def copy_range(
+        self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result]
+    ) -> Result | None:
+        """Return `copy(pieces)`, or None if a block is absent or changed: the copy is then invalid."""
+        data, is_verifying = self.memory.view, self._verification_flag[0]
+        if IS_FREE_THREADED:  # Without the GIL, threads that slice one memoryview corrupt its export count.
+            data = memoryview(self.memory.mapping)
+        key = (file_id << BLOCK_INDEX_BITS) + (offset >> BLOCK_SHIFT)
+        start = offset & BLOCK_OFFSET_MASK
+        end = start + length
+        pieces = []
+        runs = []
+        while end > 0:
+            slot, generations = run = self._find_run(key, BLOCK_BYTES if is_verifying else end)
+            base, run_bytes = slot << BLOCK_SHIFT, len(generations) * (BLOCK_BYTES // WORD_BYTES)
+            if generations and not is_verifying:
+                pieces.append(data[base + start : base + (end if end < run_bytes else run_bytes)])
+                runs.append(run)
+            elif (block := self._copy_verified_block(slot if generations else None, key)) is not None:
+                pieces.append(memoryview(block)[start:end])
+                run_bytes = BLOCK_BYTES
+            else:
+                return None
+            key += run_bytes >> BLOCK_SHIFT
+            start = 0
+            end -= run_bytes
+        result = copy(pieces)
+        for slot, generations in runs:
+            start = self._generation_offset + slot * WORD_BYTES
+            if self._table[start : start + len(generations)] != generations:
+                return None
+        return result
+
+    def count_cached_bytes(self, file_id: int, offset: int, length: int) -> int:
+        """Return the length of the range's prefix that is in the cache now."""
+        position, end = offset & ~BLOCK_OFFSET_MASK, offset + length
+        while position < end:
+            key = (file_id << BLOCK_INDEX_BITS) + (position >> BLOCK_SHIFT)
+            if generations := self._find_run(key, end - position)[1]:
+                position += len(generations) * (BLOCK_BYTES // WORD_BYTES)
+            elif self._disk is not None and not self.guard_flag[0] and self._disk.has_block(key):
+                position += BLOCK_BYTES
+            else:
+                break
+        return max(min(position, end) - offset, 0)
+
+    def _copy_verified_block(self, slot: int | None, key: int) -> Buffer | None:
+        """Without a `slot`, read the disk tier."""
+        if slot is None:
+            return None if self._disk is None or self.guard_flag[0] else self._disk.read_block(key)
+        start = slot << BLOCK_SHIFT
         block = self.memory.mapping[start : start + self._lengths[slot]]
-        seal = self._table[seal_offset : seal_offset + DIGEST_BYTES]
-        return block if create_seal(key, hash_block(block)) == seal else None
+        return block if self._matches_seal(slot, key, block) else None

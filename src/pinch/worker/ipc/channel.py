@@ -31,6 +31,7 @@ from pinch.worker.ipc.messages import (
 
 WAIT_INTERVAL_MILLISECONDS = 200
 DESCRIPTOR_COUNT = 3  # In a greeting: the arena's table, its slots and the access logs.
+MAX_DESCRIPTOR_COUNT = 5  # The disk tier's table and file may follow.
 
 ExpectedReply = TypeVar("ExpectedReply", bound=Reply)
 
@@ -63,7 +64,7 @@ class Channel:
             packet = b""
             if is_same_user(self._socket):  # Any user can bind the address once the agent has exited.
                 packet, self.descriptors, _, _ = socket.recv_fds(
-                    self._socket, MAX_MESSAGE_BYTES, DESCRIPTOR_COUNT
+                    self._socket, MAX_MESSAGE_BYTES, MAX_DESCRIPTOR_COUNT
                 )
         except ConnectionError as cause:
             if is_from_signal_handler(cause):

@@ -38,6 +38,7 @@ class Greeting(Message):
     protocol_version: int
     config_path: bytes  # The PINCH_CONFIG of the run's owner.
     is_transient: bool  # The agent is short of descriptors, so the reader disconnects after each use.
+    disk_slot_count: int = 0  # The descriptors of the disk tier follow the others if readers may use it.
 
 
 class OpenVersion(Message, tag=f"OpenVersion{PROTOCOL_VERSION}"):

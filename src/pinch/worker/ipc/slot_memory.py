@@ -1,13 +1,14 @@
 """The bytes of the memory tier: one slot for each block, in a file that every process of a run maps."""
 
 import contextlib
+import errno
 import itertools
 import mmap
 import operator
 import os
 from collections.abc import Sequence
 
-from pinch.common.system.linux import create_memory_file
+from pinch.common.system.linux import create_memory_file, protect_mapping
 from pinch.model.digest import BLOCK_SHIFT, Buffer
 
 MADV_POPULATE_WRITE = 23  # Linux 5.14.
@@ -58,6 +59,32 @@ class SlotMemory:
         for run in group_slots(sorted(slots)):
             self._is_populated[run.start : run.stop] = bytes(len(run))
             self._advise(mmap.MADV_REMOVE, run)
+
+    def replace_pages(self, slots: Sequence[int]) -> bool:
+        """Like `release_slots`, and return whether none of the slots' old pages remains in the file."""
+        self.release_slots(slots)
+        for run in group_slots(slots):
+            try:
+                if (
+                    os.lseek(self.descriptor, run.start << BLOCK_SHIFT, os.SEEK_DATA)
+                    < run.stop << BLOCK_SHIFT
+                ):
+                    return False
+            except OSError as error:
+                if error.errno != errno.ENXIO:  # Only a hole follows.
+                    return False
+        return True
+
+    def create_mapping(self) -> "SlotMemory":
+        return SlotMemory(self.descriptor, self.slot_count)
+
+    def revoke_access(self) -> bool:
+        """Make every later access through this mapping fail. Return whether that has succeeded."""
+        try:
+            protect_mapping(self.mapping)
+        except OSError:
+            return False
+        return True
 
     def get_allocated_bytes(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512

@@ -1,20 +1,20 @@
 """A run's side of the common disk cache: transfers try it before the network, and fetched blocks enter it."""
 
 import asyncio
+import functools
 from collections import deque
 from typing import NamedTuple
 
-from pinch.common.system.executor import FallbackExecutor
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
+from pinch.worker.agent.disk_copier import DiskCopier
 from pinch.worker.agent.driver import BlockReceiver
+from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.agent.session import Services
-from pinch.worker.fetch.disk_copier import LoadJob
-from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.fetch.response import get_digests
 from pinch.worker.ipc.arena import ArenaWriter
 from pinch.worker.ipc.slot_memory import group_slots
-from pinch.worker.shared_agent.store import Block, Lane, create_block_name
+from pinch.worker.shared_agent.store import Lane, create_block_name
 
 MAX_WRITE_BLOCKS = 64
 WRITE_DELAY_SECONDS = 0.005  # Blocks that arrive within it share a write.
@@ -26,29 +26,25 @@ class Lease(NamedTuple):
     budget: Budget
     lane: Lane
     supervisor_descriptor: int  # Readable once the supervisor has exited or is stopping.
-    is_disk_hung: bool
+    file: ScratchFile | None  # None while the disk hangs.
 
-    def create_cache(
-        self, arena: ArenaWriter, services: Services, processes: ProcessPool
-    ) -> "SharedCache | None":
-        return None if self.is_disk_hung else SharedCache(self.lane, arena, services, processes)
+    def create_cache(self, arena: ArenaWriter, services: Services) -> "SharedCache | None":
+        return None if self.file is None else SharedCache(self.lane, self.file, arena, services)
 
 
 class Hit(NamedTuple):
-    block_index: int
     name: bytes
-    slot: int
-    length: int
+    disk_slot: int
 
 
 class SharedCache:
-    def __init__(self, lane: Lane, arena: ArenaWriter, services: Services, processes: ProcessPool) -> None:
+    def __init__(self, lane: Lane, file: ScratchFile, arena: ArenaWriter, services: Services) -> None:
         self._lane = lane
         self._arena = arena
         self._services = services
         self._loop = asyncio.get_running_loop()
-        self._processes = processes
-        self._threads = FallbackExecutor(1)
+        self._copier = DiskCopier(file, arena.memory)
+        file.watch_free_space(lane.store.record_truncation)
         # Memory slots are not pinned for it, so a slow disk costs later hits and never delays this run.
         self._unwritten: deque[tuple[bytes, bytes, int, int]] = deque(
             maxlen=services.budget.memory_slot_count
@@ -57,16 +53,22 @@ class SharedCache:
 
     def start_fetch(self, receiver: BlockReceiver) -> None:
         """Load the cached blocks, and start transfers for the others."""
-        chunk, hits = receiver.chunk, []
+        hits = {}
         for index in receiver.indexes:
-            name = create_block_name(receiver.dataset_id, chunk.digest, index)
-            if (slot := self._lane.store.find_slot(name)) is not None:
-                self._lane.note_hit(slot)
-                hits.append(Hit(index, name, slot, min(BLOCK_BYTES, chunk.size - index * BLOCK_BYTES)))
-        if hits:
-            self._services.start_task(self._load_blocks(receiver, hits))
-        else:
-            receiver.start_transfers(receiver.indexes)
+            name = create_block_name(receiver.dataset_id, receiver.chunk.digest, index)
+            if (disk_slot := self._lane.store.find_slot(name)) is not None:
+                self._lane.note_hit(disk_slot)
+                hits[index] = Hit(name, disk_slot)
+        for indexes in group_slots([index for index in receiver.indexes if index not in hits]):
+            receiver.start_transfers(indexes)
+        for indexes in group_slots(list(hits)):
+            self._copier.read_slots(
+                receiver.get_slots(indexes),
+                [hits[index].disk_slot for index in indexes],
+                min(indexes.stop * BLOCK_BYTES, receiver.chunk.size) - indexes.start * BLOCK_BYTES,
+                receiver.is_awaited(indexes),
+                functools.partial(self._end_load, receiver, indexes, hits),
+            )
 
     def add_blocks(self, receiver: BlockReceiver, indexes: range, block_table: bytes) -> None:
         for index, key, slot in zip(
@@ -81,34 +83,43 @@ class SharedCache:
         if self._writer is not None:
             await self._writer
 
-    async def _load_blocks(self, receiver: BlockReceiver, hits: list[Hit]) -> None:
-        slots, first_index = receiver.get_slots(receiver.indexes), receiver.indexes.start
-        memory_slots = [slots[hit.block_index - first_index] for hit in hits]
-        job = LoadJob([hit.slot for hit in hits], memory_slots, [hit.length for hit in hits])
-        digests = {
-            hit.block_index: digest
-            for hit, digest in zip(hits, (await self._processes.run_disk_job(job)).digests, strict=True)
-            if self._lane.store.verify_block(hit.slot, hit.name, digest)
+    def _end_load(
+        self, receiver: BlockReceiver, indexes: range, hits: dict[int, Hit], digests: list[bytes]
+    ) -> None:
+        verified_digests = {
+            index: digest
+            for index, digest in zip(indexes, digests, strict=True)
+            if self._lane.store.verify_block(hits[index].disk_slot, hits[index].name, digest)
         }
-        for indexes in group_slots(list(digests)):
-            run_digests = b"".join(map(digests.__getitem__, indexes))
+        for part in group_slots(list(verified_digests)):
+            part_digests = b"".join(map(verified_digests.__getitem__, part))
             self._services.record.bytes_reused += receiver.publish_blocks(
-                indexes, run_digests, is_fetched=False
+                part, part_digests, is_fetched=False
             )
-        for indexes in group_slots([index for index in receiver.indexes if index not in digests]):
-            receiver.start_transfers(indexes)
+        for part in group_slots([index for index in indexes if index not in verified_digests]):
+            receiver.start_transfers(part)
 
     async def _write_blocks(self) -> None:
-        arena, unwritten = self._arena, self._unwritten
+        unwritten, lane = self._unwritten, self._lane
         while unwritten:
             if len(unwritten) < MAX_WRITE_BLOCKS:
                 await asyncio.sleep(WRITE_DELAY_SECONDS)
             batch = [unwritten.popleft() for _ in range(min(len(unwritten), MAX_WRITE_BLOCKS))]
             # In the order of keys, adjacent blocks of a file become adjacent on disk.
             blocks = [
-                Block(name, digest, arena.memory.get_slot_view(slot))
+                (slot, name, digest)
                 for name, digest, key, slot in sorted(batch, key=lambda item: item[2])
-                if arena.get_key(slot) == key and self._lane.store.find_slot(name) is None
+                if self._arena.get_key(slot) == key and lane.store.find_slot(name) is None
             ]
-            await self._loop.run_in_executor(self._threads, self._lane.append_blocks, blocks)
+            if not (disk_slots := lane.allocate_slots(len(blocks))):
+                continue
+            result: asyncio.Future[set[int]] = self._loop.create_future()
+            slots = [slot for slot, _, _ in blocks[: len(disk_slots)]]
+            self._copier.write_slots(slots, disk_slots, result.set_result)
+            written_slots = await asyncio.shield(result)
+            for disk_slot, (_, name, digest) in zip(disk_slots, blocks, strict=False):
+                if disk_slot in written_slots:
+                    lane.store.add_block(disk_slot, name, digest)
+            if len(written_slots) < len(disk_slots):
+                lane.record_failed_write()
         self._writer = None

@@ -9,12 +9,8 @@ The file is divided into segments. Each lane, which one run at a time holds, app
 
 import mmap
 import time
-from typing import NamedTuple
 
 from blake3 import blake3
-
-from pinch.model.digest import BLOCK_BYTES
-from pinch.worker.fetch.block_file import BlockFile
 
 SEAL_BYTES = 24
 BUCKET_ROW_COUNT = 8
@@ -27,12 +23,6 @@ NO_TAG = 0
 IDLE_NANOSECONDS = 60 * 10**9
 MAX_BYPASS_RATIO = 4
 WRITE_RETRY_NANOSECONDS = 60 * 10**9
-
-
-class Block(NamedTuple):
-    name: bytes
-    digest: bytes
-    view: memoryview  # BLOCK_BYTES long and aligned for direct I/O.
 
 
 def create_block_name(dataset_id: str, chunk_digest: bytes, block_index: int) -> bytes:
@@ -52,13 +42,13 @@ def create_table(item_count: int, item_bytes: int) -> memoryview:
 
 
 class BlockStore:
-    def __init__(self, file: BlockFile, max_slot_count: int, lane_count: int) -> None:
-        self.file = file
+    def __init__(self, max_slot_count: int, lane_count: int) -> None:
         self.segment_slot_count = max(MIN_SEGMENT_SLOT_COUNT, -(-max_slot_count // MAX_SEGMENT_COUNT))
         segment_count = max_slot_count // self.segment_slot_count
         self.slot_count = segment_count * self.segment_slot_count
         self.priorities = create_table(segment_count, 8).cast("q")  # The lowest is evicted first.
         self.cursors = create_table(lane_count, 8).cast("q")  # The end of each lane's last write, or 0.
+        self.generations = create_table(lane_count, 8).cast("q")  # Of each lane's run, or 0.
         self._bucket_count = self.slot_count // SLOTS_PER_BUCKET
         self._buckets = create_table(self._bucket_count * BUCKET_ROW_COUNT, 4).cast("i")
         self._tags = create_table(self.slot_count, 8).cast("q")
@@ -82,15 +72,17 @@ class BlockStore:
         self._tags[slot] = NO_TAG
         return False
 
-    def write_blocks(self, first_slot: int, blocks: list[Block]) -> bool:
-        for slot in range(first_slot, first_slot + len(blocks)):
-            self._tags[slot] = NO_TAG
-        if not self.file.write_views([block.view for block in blocks], first_slot * BLOCK_BYTES):
-            return False
-        for slot, (name, digest, _) in enumerate(blocks, first_slot):
-            self._seals[slot * SEAL_BYTES : (slot + 1) * SEAL_BYTES] = create_seal(name, digest)
-            self._index_slot(slot, create_tag(name))
-        return True
+    def add_block(self, slot: int, name: bytes, digest: bytes) -> None:
+        """Record a block that has been written."""
+        self._seals[slot * SEAL_BYTES : (slot + 1) * SEAL_BYTES] = create_seal(name, digest)
+        self._index_slot(slot, create_tag(name))
+
+    def clear_slots(self, slots: range) -> None:
+        self._tags[slots.start : slots.stop] = memoryview(bytes(8 * len(slots))).cast("q")
+
+    def record_truncation(self, slot_count: int) -> None:
+        self.clear_slots(range(slot_count, self.slot_count))
+        self.defer_empty_segments()
 
     def defer_empty_segments(self) -> None:
         """After a failed write, make the segments that have disk space the next victims."""
@@ -115,8 +107,8 @@ class Lane:
     """One run's use of the store.
 
     The victim is a segment of the run that started longest ago, the one that it reached last. A run does not
-    evict what it has used itself, so a rerun or a second pass over more than the capacity hits a whole
-    cache's worth, where LRU would hit nothing.
+    evict what it has used itself, nor what a newer run is using, so a rerun or a second pass over more than
+    the capacity hits a whole cache's worth, where LRU would hit nothing.
     """
 
     def __init__(self, store: BlockStore, index: int) -> None:
@@ -130,21 +122,31 @@ class Lane:
         if priorities[segment] < priority:
             priorities[segment] = priority
 
-    def append_blocks(self, blocks: list[Block]) -> None:
+    def allocate_slots(self, count: int) -> list[int]:
+        """Return empty slots for up to `count` blocks. The other blocks bypass the store."""
         store, size = self.store, self.store.segment_slot_count
-        while blocks:
-            slot = store.cursors[self._index] or self._claim_segment(len(blocks))
-            if slot is None:
-                return
-            batch, blocks = blocks[: size - slot % size], blocks[size - slot % size :]
-            is_written = store.write_blocks(slot, batch)
-            end = slot + len(batch)
-            is_open = is_written and end % size > 0
-            store.cursors[self._index] = end if is_open else 0
-            if not is_open:
-                store.priorities[slot // size] = self._take_priority()
-            if not is_written:
-                store.defer_empty_segments()
+        slots: list[int] = []
+        while missing_count := count - len(slots):
+            start = store.cursors[self._index] or self._claim_segment(missing_count)
+            if start is None:
+                break
+            run = range(start, start + min(missing_count, size - start % size))
+            store.clear_slots(run)
+            slots += run
+            store.cursors[self._index] = run.stop
+            if not run.stop % size:
+                self._close_segment()
+        return slots
+
+    def record_failed_write(self) -> None:
+        self._close_segment()
+        self.store.defer_empty_segments()
+
+    def _close_segment(self) -> None:
+        store = self.store
+        if end := store.cursors[self._index]:
+            store.priorities[(end - 1) // store.segment_slot_count] = self._take_priority()
+            store.cursors[self._index] = 0
 
     def _claim_segment(self, block_count: int) -> int | None:
         """Return the first slot of the victim, or None if the blocks should bypass the store."""
@@ -152,16 +154,16 @@ class Lane:
         priority = min(priorities)
         if priority >= self._take_priority():
             self._bypassed_count += block_count
-            is_own = priority <= self._generation
-            if is_own and self._bypassed_count < MAX_BYPASS_RATIO * self.store.slot_count:
+            is_in_use = priority <= max(self.store.generations)
+            if is_in_use and self._bypassed_count < MAX_BYPASS_RATIO * self.store.slot_count:
                 return None
-            self._start_generation()  # The run has moved on, or newer runs hold everything.
+            self._start_generation()  # The run has moved on, or newer runs that have ended hold everything.
         segment = priorities.index(priority)
         self.store.priorities[segment] = OPEN_PRIORITY
         return segment * self.store.segment_slot_count
 
     def _start_generation(self) -> None:
-        self._generation = self._priority = self._last_use = time.monotonic_ns()
+        self.store.generations[self._index] = self._priority = self._last_use = time.monotonic_ns()
         self._bypassed_count = 0
 
     def _take_priority(self) -> int:

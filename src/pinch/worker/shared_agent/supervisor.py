@@ -28,14 +28,13 @@ from pinch.worker.agent.lifetime import run_agent
 from pinch.worker.agent.scratch import (
     HUNG_DISK_MESSAGE,
     HUNG_DISK_REMEDY,
-    ScratchFile,
+    create_scratch_file,
     get_cache_directory,
     get_default_budget_bytes,
     get_default_memory_bytes,
     get_max_memory_bytes,
     is_scratch_disk_hung,
 )
-from pinch.worker.fetch.block_file import BlockFile
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.launch import MAX_DESCRIPTOR_COUNT, Launch, create_listener
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, Done, Failure, encode_packet
@@ -75,21 +74,21 @@ class Supervisor:
             raise UsageError("a shared agent is already running: see `pinch agent status`") from None
         has_disk = not is_scratch_disk_hung()
         if budget_bytes is None:
-            memory_bytes = get_default_memory_bytes()
-            limits = get_default_budget_bytes() if has_disk else memory_bytes, memory_bytes
+            memory_bytes = get_default_memory_bytes(is_shared=True)
+            limits = get_default_budget_bytes(memory_bytes) if has_disk else memory_bytes, memory_bytes
         else:
-            limits = budget_bytes, get_max_memory_bytes()
+            limits = budget_bytes, get_max_memory_bytes(is_shared=True)
         self._layout = layout = create_layout(*limits, max_run_count)
         self._scratch_file = None
         if has_disk:
             self._directory = get_cache_directory().absolute()
-            size, is_reserved = layout.disk_slot_count * BLOCK_BYTES, budget_bytes is not None
-            self._scratch_file = ScratchFile(self._directory, size, is_reserved)
+            self._scratch_file = create_scratch_file(
+                layout.disk_slot_count * BLOCK_BYTES, budget_bytes is not None
+            )
         else:
             print_notice(f"{HUNG_DISK_MESSAGE}, so the agent has no disk cache. {HUNG_DISK_REMEDY}")
             self._directory = Path(os.devnull)
-        file = self._scratch_file or BlockFile(os.open(os.devnull, os.O_RDONLY), 0)  # No lease uses that one.
-        self._store = BlockStore(file, layout.disk_slot_count, layout.max_run_count)
+        self._store = BlockStore(layout.disk_slot_count, layout.max_run_count)
         self._runs: dict[int, Run] = {}  # By lane.
         self._hung_pids: set[int] = set()  # Agents that have ended, but have a thread blocked on the disk.
         self._selector = selectors.PollSelector()
@@ -213,13 +212,14 @@ class Supervisor:
         def main(supervisor_descriptor: int) -> None:
             os.environb.update(launch.variables)
             lane = Lane(self._store, lane_index)
-            is_disk_hung = bool(self._hung_pids) or not self._scratch_file
-            lease = Lease(self._layout.create_run_budget(), lane, supervisor_descriptor, is_disk_hung)
+            file = None if self._hung_pids else self._scratch_file
+            lease = Lease(self._layout.create_run_budget(), lane, supervisor_descriptor, file)
             run_agent(owner, launch, descriptors, lease)
 
         with socket.fromfd(descriptors[0], socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
             address = listener.getsockname()[1:].decode()
-        agent = Child(main, owner.fileno(), self._store.file.descriptor, *descriptors)
+        file_descriptors = [self._scratch_file.descriptor] if self._scratch_file else []
+        agent = Child(main, owner.fileno(), *file_descriptors, *descriptors)
         status = RunStatus(address, launch.reference, get_peer_credentials(owner)[0], agent.pid)
         self._runs[lane_index] = Run(agent, owner, status)
         callback = functools.partial(self._end_run, lane_index)
@@ -241,6 +241,7 @@ class Supervisor:
         self._selector.unregister(run.agent.connection)
         with run.agent.connection as connection, contextlib.suppress(ConnectionError):
             connection.recv(1)  # It returns once the agent uses its lane no more.
+        self._store.generations[lane_index] = 0
         self._hung_pids.add(run.agent.pid)
         for _ in range(MAX_EXIT_POLL_COUNT):
             self._reap_agents()

@@ -1,0 +1,109 @@
+"""The disk tier's file, which releases its space before the analysis runs out (journal/cache-design.md)."""
+
+import contextlib
+import fcntl
+import io
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from pinch.common.system.linux import RWF_NOWAIT
+from pinch.common.system.threads import try_start_thread
+from pinch.model.digest import BLOCK_BYTES
+
+RESERVE_SHARE = 1 / 4  # Of the space that is free when the file is created.
+MIN_RESERVE_BYTES = 1 << 30  # A larger budget can lower the reserve to this.
+TRUNCATION_SHARE = 7 / 8  # Of the reserve. The file's own growth causes no truncation.
+MAX_WRITE_BYTES_PER_SECOND = 8e9  # An analysis that writes to the page cache.
+MIN_SAMPLE_SECONDS, MAX_SAMPLE_SECONDS = 0.002, 0.25
+
+
+def get_free_bytes(descriptor: int) -> int:
+    status = os.fstatvfs(descriptor)
+    return status.f_bavail * status.f_frsize
+
+
+def create_unnamed_file(directory: Path) -> io.FileIO:
+    """Importing tempfile would delay every run's start, since it loads three compression libraries."""
+    try:
+        return io.FileIO(os.open(directory, os.O_TMPFILE | os.O_RDWR | os.O_EXCL, 0o600), "r+")
+    except OSError:  # NFS has no O_TMPFILE.
+        import tempfile
+
+        return tempfile.TemporaryFile(dir=directory, buffering=0)
+
+
+class ScratchFile:
+    """It has no name, so no way of ending a process leaves it behind.
+
+    It takes space as it fills, but leaves `reserve_bytes` free. Every block that is read from it is verified,
+    so it can be truncated at any time and by any process.
+    """
+
+    def __init__(self, directory: Path, max_bytes: int, is_buffered: bool = False) -> None:
+        """Unless `is_buffered`, the file bypasses the page cache. Raise OSError if it cannot be created."""
+        self._file = create_unnamed_file(directory)
+        self.descriptor = self._file.fileno()
+        self.is_buffered = is_buffered
+        free_bytes = get_free_bytes(self.descriptor)
+        self.reserve_bytes = min(RESERVE_SHARE * free_bytes, max(free_bytes - max_bytes, MIN_RESERVE_BYTES))
+        self._is_discarded = False
+        with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
+            if is_buffered:  # Adjacent slots hold unrelated blocks.
+                os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+            else:
+                fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+    def write_views(self, views: list[memoryview], offset: int) -> bool:
+        """Return whether everything was written."""
+        end = offset + sum(map(len, views))
+        try:
+            is_growing = end > os.fstat(self.descriptor).st_size
+            if self._is_discarded or (is_growing and get_free_bytes(self.descriptor) < self.reserve_bytes):
+                return False
+            return offset + os.pwritev(self.descriptor, views, offset) == end
+        except OSError:
+            return False
+
+    def read_views(self, views: list[memoryview], offset: int, may_wait: bool = True) -> bool:
+        """Return whether everything was read. Unless `may_wait`, only the page cache is used."""
+        try:
+            byte_count = os.preadv(self.descriptor, views, offset, 0 if may_wait else RWF_NOWAIT)
+        except OSError:
+            return False
+        return byte_count == sum(map(len, views))
+
+    def watch_free_space(self, on_truncation: Callable[[int], object]) -> None:
+        """Start a thread that truncates the file, and then calls `on_truncation` with its slot count."""
+
+        def sample_free_space() -> None:
+            while not self._is_discarded:
+                free_bytes = 0
+                with contextlib.suppress(OSError):
+                    free_bytes = get_free_bytes(self.descriptor)
+                    if (slot_count := self._release_space(free_bytes)) is not None:
+                        on_truncation(slot_count)
+                seconds = max(free_bytes, self.reserve_bytes) / 2 / MAX_WRITE_BYTES_PER_SECOND
+                time.sleep(min(max(seconds, MIN_SAMPLE_SECONDS), MAX_SAMPLE_SECONDS))
+
+        try_start_thread(sample_free_space)
+
+    def discard_content(self) -> None:
+        """Free the space. Unlike `close`, this is safe while other threads use the descriptor."""
+        self._is_discarded = True
+        with contextlib.suppress(OSError):
+            os.ftruncate(self.descriptor, 0)
+
+    def close(self) -> None:
+        self._file.close()
+
+    def _release_space(self, free_bytes: int) -> int | None:
+        """Return the remaining slot count if the file was truncated."""
+        if free_bytes >= TRUNCATION_SHARE * self.reserve_bytes:
+            return None
+        if not (size := os.fstat(self.descriptor).st_size):
+            return None
+        slot_count = max(int(size + free_bytes - self.reserve_bytes), 0) // BLOCK_BYTES
+        os.ftruncate(self.descriptor, slot_count * BLOCK_BYTES)
+        return slot_count
