@@ -37,8 +37,8 @@ METHODS = [
     "policy.predictors.traces.TraceLibrary.add_segment",
     "policy.predictors.traces.TraceLibrary.iterate_accesses",
     "policy.predictors.traces.TraceLibrary.record_access",
-    "policy.scheduler.plan.Plan.match_keys",
-    "policy.scheduler.plan.Plan.peek_key",
+    "policy.scheduler.plan.Plan.match_blocks",
+    "policy.scheduler.plan.Plan.peek_blocks",
     "model.trace.Segment.encode",
 ]
 

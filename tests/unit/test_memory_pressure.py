@@ -8,8 +8,11 @@ from pinch.common.system import memory_headroom
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import divide_budget
 from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure, reserve_process_memory
+from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.simulator.workload import create_manifest
 from pinch.worker.agent import memory_monitor
+from tests.support.scheduler import complete_instructions, read_blocks
 
 MIB = 1 << 20
 V1_FILES = {
@@ -143,11 +146,10 @@ def test_refetches_count_as_avoidable_before_they_are_read():
     scheduler.resize_memory(300)
     scheduler.retire_slots(1000)
     for key in range(364):
-        cache.start_transfer(key, is_demand=True)
-        cache.complete_transfer(key)
-    for key in [key for key in range(364) if key not in cache.slots]:
-        cache.start_transfer(key, is_demand=False)
-    assert cache.avoidable_fetch_count == 64
-    for key in list(cache.unread):
-        cache.record_read(key, counts_reuse=True)
+        read_blocks(scheduler, range(key, key + 1))
+    file = create_manifest({b"file": 64 * BLOCK_BYTES}).find_file(b"file")._replace(ordinal=0)
+    scheduler.start_plan(Prediction("scan", 0, iter([(file, 0, file.entry.size)]), initial_blocks=64), 0)
+    complete_instructions(scheduler)
+    assert scheduler.statistics["scan"].prefetched_blocks == cache.avoidable_fetch_count == 64
+    scheduler.record_read(0, range(64))
     assert cache.avoidable_fetch_count == 64

@@ -116,7 +116,7 @@ def test_blocks_that_a_decoder_has_read_do_not_count_as_waste(is_decoded):
             fetched_count += 1
             scheduler.complete_blocks(fetch.keys, BLOCK_BYTES)
             if is_decoded:
-                scheduler.record_decoder_read(fetch.first_key)
+                scheduler.record_decoder_read(fetch.keys)
         scheduler.cancel_plan(plan)
     assert (fetched_count == block_count) == is_decoded
 

@@ -11,12 +11,13 @@ from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK
 from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES, divide_budget
-from pinch.policy.scheduler.instructions import Fetch, Load, Reply, Spill
+from pinch.policy.scheduler.instructions import Fetch, Reply, Spill
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.simulator.baselines import LruSimulation, count_belady_misses, get_read_keys
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
+from tests.support.scheduler import complete_instructions, read_blocks
 
 MIB = 1 << 20
 WAN = PROFILES["wan"]
@@ -74,8 +75,8 @@ class RandomDriver:
         written_slots = [slot for item in self.pending for slot in item.slots]
         assert len(written_slots) == len(set(written_slots))
         for request_id in self.answered:
-            for key in self.requests[request_id]:
-                assert self.memory[self.scheduler.cache.slots[key]] == key
+            keys = self.requests[request_id]
+            assert [self.memory[slot] for slot in self.scheduler.cache.get_resident_slots(keys)] == list(keys)
 
     def split_instruction(self, instruction):
         """Return the parts in which the extent is reported."""
@@ -115,6 +116,36 @@ class RandomDriver:
         self.scheduler.release_request(request_id)
 
 
+def count_blocks(masks):
+    return sum(mask.bit_count() for mask in masks)
+
+
+def check_invariants(scheduler, budget, requests):
+    """Each slot has one use, the counts agree with the masks, and only a holder's blocks are pinned."""
+    cache = scheduler.cache
+    chunks = cache.chunks.values()
+    slots = [slot for chunk in chunks for slot in chunk.memory] + cache.memory.free + cache.memory.retired
+    assert sorted(slots) == list(range(budget.memory_slot_count))
+    disk_slots = [slot for chunk in chunks for slot in chunk.disk]
+    assert len(disk_slots) == len(set(disk_slots) & set(range(budget.disk_slot_count)))
+    assert cache.evictable.block_count == count_blocks(chunk.evictable for chunk in chunks)
+    assert cache.disk_block_count == count_blocks(chunk.disk.mask & ~chunk.memory.mask for chunk in chunks)
+    assert cache.fetching_count == count_blocks(chunk.in_flight & ~chunk.disk.mask for chunk in chunks)
+    assert cache.loading_count == count_blocks(chunk.in_flight & chunk.disk.mask for chunk in chunks)
+    assert cache.spilling_count == count_blocks(chunk.spilling for chunk in chunks)
+    assert cache.frequent_count == count_blocks(chunk.frequent for chunk in chunks)
+    assert all(chunk.memory.mask | chunk.disk.mask | chunk.pinned for chunk in chunks)
+    unexplained = {chunk.id: chunk.pinned for chunk in chunks}
+    for plan in scheduler.plans:
+        window = list(plan.iterate_pinned_blocks())
+        assert plan.pinned_count == count_blocks(mask for _, mask in window)
+        for chunk_id, mask in window:
+            assert not mask & ~cache.chunks[chunk_id].pinned
+            unexplained[chunk_id] &= ~mask
+    recent_count = min(32, budget.memory_slot_count // 8)
+    assert count_blocks(unexplained.values()) <= recent_count + sum(map(len, requests))
+
+
 @pytest.mark.parametrize("resize_probability", [0, 0.1])
 @given(st.integers(0, 1 << 32), st.sampled_from([(4, 4), (8, 4), (12, 8), (32, 32)]), st.integers(1, 12))
 @settings(derandomize=True, max_examples=40, deadline=None)
@@ -143,6 +174,8 @@ def test_every_request_gets_its_blocks_within_the_slots(resize_probability, seed
             driver.release(generator.choice(list(driver.requests)))
         if resize_probability and generator.random() < resize_probability:
             scheduler.resize_memory(generator.choice([scheduler.min_slot_count, budget.memory_slot_count]))
+        if resize_probability and generator.random() < resize_probability / 4:
+            scheduler.truncate_disk(generator.randint(0, budget.disk_slot_count))
         driver.step()
         while len(driver.requests) >= reader_count or (request_id == 149 and driver.requests):
             assert driver.pending or driver.answered, "deadlock"
@@ -152,9 +185,7 @@ def test_every_request_gets_its_blocks_within_the_slots(resize_probability, seed
                 for _ in range(min(len(driver.pending), 8)):
                     driver.complete_instruction()
             driver.step()
-            cache = scheduler.cache
-            slots = [*cache.slots.values(), *cache.free_slots, *cache.retired_slots]
-            assert sorted(slots) == list(range(budget.memory_slot_count))
+            check_invariants(scheduler, budget, driver.requests.values())
 
 
 def create_scattered_reads(seed, total_bytes, length=MIB, bytes_per_second=200e6):
@@ -228,24 +259,11 @@ def test_prefetch_from_a_slow_disk_tier_drops_no_block():
     budget = divide_budget(64 * MIB, 16 * MIB)
     scheduler, file = Scheduler(budget), MANIFEST.find_file(b"data")
     keys = get_block_keys(file.ordinal, 0, 40 * MIB)
-
-    def complete_instructions(completes_spills):
-        for instruction in scheduler.take_instructions():
-            if isinstance(instruction, Fetch):
-                scheduler.complete_blocks(instruction.keys, len(instruction.keys) * BLOCK_BYTES)
-            elif isinstance(instruction, Load):
-                scheduler.complete_load(instruction.keys, True)
-            elif isinstance(instruction, Spill) and completes_spills:
-                scheduler.complete_spill(instruction.keys, True)
-
-    for request_id, key in enumerate(keys):
-        scheduler.record_read(0, range(key, key + 1))
-        scheduler.request_blocks(request_id, range(key, key + 1))
-        complete_instructions(True)
-        scheduler.release_request(request_id)
+    for key in keys:
+        read_blocks(scheduler, range(key, key + 1))
     library = TraceLibrary("0" * 32, budget.trace_bytes, None, None)
     Ensemble(MANIFEST, library, scheduler, 0, PREDICTOR_NAMES).hints.add_read([(file.ordinal, 0, 16 * MIB)])
     for _ in range(10):
-        complete_instructions(False)
-    assert keys[0] in scheduler.cache.slots
-    assert {*scheduler.cache.slots, *scheduler.cache.disk_slots} == set(keys)
+        complete_instructions(scheduler, completes_spills=False)
+    assert scheduler.cache.get_resident_slots(keys[:1])
+    assert scheduler.cache.find_absent_key(keys) is None

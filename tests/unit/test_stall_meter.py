@@ -11,6 +11,7 @@ from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.simulator.workload import create_manifest
 from pinch.worker.agent.stall_meter import StallMeter, classify_miss
+from tests.support.scheduler import read_blocks
 
 
 def test_stall_starts_at_the_readers_time_and_is_counted_once(monkeypatch):
@@ -54,9 +55,10 @@ def test_quantiles_are_within_a_bucket_of_the_exact_ones():
 
 def test_cause_is_that_of_the_least_available_block():
     scheduler = Scheduler(divide_budget(64 << 20, 16 << 20))
+    for key in range(2, 2 + 64 * scheduler.cache.slot_count, 64):  # The first block moves to disk.
+        read_blocks(scheduler, range(key, key + 1))
     scheduler.request_blocks(0, range(2))
     scheduler.take_instructions()
-    scheduler.cache.disk_slots[2] = 0
     assert [classify_miss(scheduler, range(count)) for count in (2, 3, 4)] == ["late", "disk", "unpredicted"]
 
 
@@ -65,6 +67,6 @@ def test_block_beyond_the_prefetch_window_is_unrequested():
     file = create_manifest({b"file": 1 << 30}).find_file(b"file")
     plan = scheduler.start_plan(Prediction("replay", 0, iter([(file, 0, 1 << 30)]), initial_blocks=4), 0)
     scheduler.take_instructions()
-    first_key, last_key = min(plan.first_positions), max(plan.first_positions)
+    first_key, *_, last_key = plan.get_next_keys(plan.end)
     assert classify_miss(scheduler, range(first_key, first_key + 1)) == "late"
     assert classify_miss(scheduler, range(last_key, last_key + 1)) == "unrequested"

@@ -94,11 +94,9 @@ def test_suspension_does_not_count_towards_a_stall_at_the_fetch_limit(monkeypatc
     monkeypatch.setattr(limit_stalls, "time", SimpleNamespace(monotonic=lambda: clock.now))
     record = SimpleNamespace(fail_chunk=lambda chunk, reason: failures.append(clock.now))
     services = SimpleNamespace(settings=SimpleNamespace(stall_timeout=10), record=record)
-    session = SimpleNamespace(
-        read_blocks=SimpleNamespace(size=0), max_fetch_bytes=1, version=SimpleNamespace(label="study@1")
-    )
+    session = SimpleNamespace(limit=SimpleNamespace(max_bytes=1), version=SimpleNamespace(label="study@1"))
     stalls = limit_stalls.LimitStalls(services, "pinch limit")
     for seconds in [0.05] * 100 + [3600] + [0.05] * 120:
         clock.now += seconds
-        stalls.block_request("request", session, 2, None)
+        stalls.block_request("request", session, None)
     assert failures[0] == pytest.approx(1000 + 3600 + 10, abs=0.7)

@@ -15,7 +15,8 @@ from pinch.policy.scheduler.plan import (
     Plan,
     Prediction,
 )
-from pinch.policy.scheduler.scheduler import NewBlocks, Scheduler
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.scheduler.tracker import NewBlocks
 from pinch.policy.scheduler.waste import SourceStatistics
 
 MIN_SOURCE_ACCURACY = 0.4
@@ -52,16 +53,14 @@ class Arbiter:
         self._is_covered = coverage > 1 / 2
         plans: list[Plan] = []
         reliable_plans: list[Plan] = []
-        for plan in [
-            plan for plan in scheduler.plans if not plan.first_positions.keys().isdisjoint(blocks.keys)
-        ]:
+        for plan in scheduler.find_plans(blocks.masks):
             if plan.prediction.stream not in (None, access.stream):
                 continue
             if any(
                 other.has_pinned_read and is_redundant(plan.prediction, other, coverage)
                 for other in reliable_plans
             ):
-                if blocks.uncached_keys and not plan.prediction.is_persistent:
+                if blocks.uncached_count and not plan.prediction.is_persistent:
                     scheduler.cancel_plan(plan)
             elif (match := scheduler.match_plan(plan, blocks, access.time)) is not None:
                 self._credit_plan(plan, *match, reliable_plans)
@@ -74,7 +73,7 @@ class Arbiter:
                     scheduler.cancel_plan(plan)  # Popular blocks keep confirming a wrong alignment.
         self._cancel_redundant_replays(plans)
         if not blocks.needs_fetch:  # Chance alignments and wide guesses would displace the memory tier.
-            is_cached = not blocks.uncached_keys
+            is_cached = not blocks.uncached_count
             return Observation(access, False, is_cached, plans, priority, False, blocks.is_on_disk)
         is_known = priority <= Priority.LOOKAHEAD or any(map(is_proven_trace, plans))
         self._coverages[target] = coverage + (is_known - coverage) / 16

@@ -18,7 +18,8 @@ from pinch.policy.predictors.shift import ShiftPredictor
 from pinch.policy.predictors.substitution import SubstitutionPredictor
 from pinch.policy.predictors.table import TablePredictor
 from pinch.policy.predictors.traces import TraceLibrary
-from pinch.policy.scheduler.scheduler import NewBlocks, Scheduler
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.scheduler.tracker import NewBlocks
 
 PREDICTOR_NAMES = ("replay", "lookahead", "shift", "run-length", "density")
 VISIT_BYTES = 800  # With its file's entry, and its share of the predictors' tables.

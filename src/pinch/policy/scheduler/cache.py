@@ -1,314 +1,381 @@
-"""Which block is in which slot of the two tiers. Every transfer gets its slot here before it starts."""
+"""Which block is in which slot of the two tiers. Every transfer gets its slots here before it starts."""
 
-from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
-from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.policy.scheduler.budget import Budget
+from pinch.policy.scheduler.chunk_state import ChunkState
 from pinch.policy.scheduler.disk_slots import DiskSlots
-from pinch.policy.scheduler.eviction import EvictionQueue
+from pinch.policy.scheduler.eviction import FREQUENT, PREDICTED, RECENT, EvictionQueue
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
+from pinch.policy.scheduler.masks import (
+    CHUNK_SHIFT,
+    BlockQueue,
+    get_first_index,
+    get_keys,
+    iterate_runs,
+    split_keys,
+    take_blocks,
+)
+from pinch.policy.scheduler.memory_slots import MemorySlots, RefetchMeter
+from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
-SPILL_BATCH_BLOCKS = 16
+SPILL_BATCH_BLOCKS = 64
+RETAINED_NEXT_USE = 1 << 62  # After every use that a plan predicts.
+DEMAND, PREFETCH, DEMAND_LOAD, PRELOAD, SPILL = range(5)
+ABSENT_CHUNK = ChunkState(-1)
+
+# Gets a chunk ID and a mask, and returns (next use, mask) for disjoint parts of that mask.
+NextUseFinder = Callable[[int, int], Iterable[tuple[int, int]]]
 
 
 class Cache:
     """A block is in memory, in flight to memory, on disk or absent. A pinned block is never evicted."""
 
-    def __init__(
-        self, budget: Budget, get_next_use: Callable[[int], int | None], on_unread_drop: Callable[[int], None]
-    ) -> None:
-        self.instructions: list[Instruction] = []
-        self.slots: dict[int, int] = {}  # Resident and in flight.
-        self.in_flight: set[int] = set()
-        self.disk_slots: dict[int, int] = {}
-        self.unread: set[int] = set()  # Prefetched, and not read since.
-        self._preloaded: set[int] = set()  # Loaded from disk for a plan, and not read since.
-        # The disk slots that hold blocks which are in memory too. Evicting those needs no write.
-        self._copies: dict[int, int] = {}
-        self.free_slots = list(reversed(range(budget.memory_slot_count)))
+    def __init__(self, budget: Budget, find_next_uses: NextUseFinder, waste_limit: WasteLimit) -> None:
+        self.chunks: dict[int, ChunkState] = {}  # Those with a cached or a pinned block, by ID.
+        self.retained_chunk_ids: set[int] = set()  # Their blocks are evicted only for predicted ones.
+        self.memory = MemorySlots(budget.memory_slot_count)
         self.evictable = EvictionQueue(budget.memory_slot_count)
-        self.spilling: dict[int, int] = {}  # Key to disk slot.
-        self.loading: dict[int, int] = {}
+        self.fetching_count = self.loading_count = self.spilling_count = 0
+        self.frequent_count = 0
         self.free_target = 0  # Free slots to keep ready, so that no transfer waits for a disk write.
         self.peak_slot_count = 0
-        self.slot_count = 0  # Of the memory tier. It is below the budget's while memory is short.
-        self.excess_count = 0  # The slots beyond `slot_count` that are not yet retired.
-        self.retired_slots: list[int] = []
-        # Of the reads that needed a fetch: those that a tier of the budget's size would hold, less the rest.
-        self.avoidable_fetch_count = 0
-        self._displaced_keys: OrderedDict[int, None] = OrderedDict()  # Read blocks that it would hold.
-        self._refetched_keys: set[int] = set()  # Unread blocks that were counted at their prefetch.
         self._budget = budget
-        self._get_next_use = get_next_use
-        self._on_unread_drop = on_unread_drop
-        self._pin_counts: dict[int, int] = {}
-        self._frequent: set[int] = set()
-        self._fetch_count_since_load = budget.memory_slot_count
+        self._find_next_uses = find_next_uses
+        self._waste_limit = waste_limit
+        self._refetches = RefetchMeter()
         self._disk = DiskSlots(budget.disk_slot_count)
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
+        self._copies = BlockQueue()  # The blocks that are in both tiers. Evicting those needs no write.
+        self._fetch_count_since_load = budget.memory_slot_count
+        self._retention_clock = 0
+        self._new_transfers: dict[tuple[int, ChunkState], int] = {}  # Masks, by kind and chunk.
         self.resize_memory(budget.memory_slot_count)
+
+    @property
+    def slot_count(self) -> int:
+        """The size of the memory tier. It is below the budget's while memory is short."""
+        return self.memory.slot_count
+
+    @property
+    def excess_count(self) -> int:
+        return self.memory.excess_count
 
     @property
     def capacity(self) -> int:
         """The slots of both tiers. It falls below the budget's while memory or disk space is short."""
-        return self.slot_count + self._disk.capacity
-
-    @property
-    def is_disk_reused(self) -> bool:
-        """Whether blocks are returning from disk, so that a dropped one would probably be fetched again."""
-        return self._fetch_count_since_load < self.slot_count
+        return self.memory.slot_count + self._disk.capacity
 
     @property
     def available_count(self) -> int:
-        return len(self.free_slots) + len(self.evictable) - self.excess_count
+        return len(self.memory.free) + self.evictable.block_count - self.memory.excess_count
 
     @property
-    def fetching_count(self) -> int:
-        return len(self.in_flight) - len(self.loading)
+    def in_flight_count(self) -> int:
+        return self.fetching_count + self.loading_count
 
     @property
-    def frequent_count(self) -> int:
-        return len(self._frequent)
+    def memory_block_count(self) -> int:
+        return self.memory.max_count - len(self.memory.free) - len(self.memory.retired)
 
-    def resize_memory(self, slot_count: int) -> None:
-        """After a decrease, `retire_slots` removes the excess."""
-        self.slot_count = slot_count
-        if self._budget.disk_slot_count:
-            self.free_target = max(self._budget.max_request_blocks, slot_count // 16)
-        retired_count = self._budget.memory_slot_count - slot_count
-        self.retired_slots.sort(reverse=True)  # The lowest slots are used first.
-        self.free_slots[:0] = self.retired_slots[retired_count:]
-        del self.retired_slots[retired_count:]
-        self.excess_count = retired_count - len(self.retired_slots)
+    @property
+    def disk_block_count(self) -> int:
+        """The blocks that are only on disk."""
+        return self._disk_evictable.block_count
 
-    def retire_slots(self, max_count: int) -> list[int]:
-        """Take excess slots out of use: free ones, and then those of victims, with no time for a spill."""
-        count = min(self.excess_count, max_count)
-        while len(self.free_slots) < count and self.evictable:
-            self._drop(self.evictable.evict()[0])
-        slots = self.free_slots[:count]
-        del self.free_slots[:count]
-        self.retired_slots += slots
-        self.excess_count -= len(slots)
-        return slots
-
-    def truncate_disk(self, slot_count: int) -> None:
-        for key in [key for key, slot in self._copies.items() if slot >= slot_count]:
-            self._disk.release([self._copies.pop(key)])
-        for key in [key for key, slot in self.disk_slots.items() if slot >= slot_count]:
-            self._disk_evictable.discard(key)
-            self._disk.release([self.disk_slots.pop(key)])
-            self._forget(key)
-        self._disk.truncate(slot_count)
-
-    def count_required_slots(self, keys: range) -> int:
-        """Return how far `available_count` can fall when all of `keys` are pinned and in memory."""
-        return sum(key not in self.slots or key not in self._pin_counts for key in keys)
-
-    def is_uncached(self, key: int) -> bool:
-        """Whether a read of the block needs a transfer, or would but for a prefetch."""
-        return key not in self.slots or key in self.unread or key in self._preloaded
-
-    def needs_fetch(self, key: int) -> bool:
-        """Like `is_uncached`, but only for transfers from the network."""
-        return key in self.unread or not (key in self.slots or key in self.disk_slots)
-
-    def must_wait_for_spill(self, key: int, is_ahead: bool) -> bool:
-        """Whether a prefetch waits for a free slot. Only an urgent fetch overtakes a disk that is writing."""
-        if self.free_slots or not self.free_target:
-            return False
-        return is_ahead or key in self.disk_slots or self.is_disk_reused or not self.spilling
-
-    def has_read_blocks(self, keys: range) -> bool:
-        """Whether all of `keys` are in memory and have been read since they came."""
-        return not any(map(self.is_uncached, keys))
-
-    def pin(self, key: int) -> None:
-        count = self._pin_counts.get(key, 0)
-        self._pin_counts[key] = count + 1
-        if not count and key in self.slots:
-            self.evictable.discard(key)
-
-    def unpin(self, key: int) -> None:
-        count = self._pin_counts.pop(key) - 1
-        if count:
-            self._pin_counts[key] = count
-        else:
-            self._make_evictable(key)
+    @property
+    def avoidable_fetch_count(self) -> int:
+        return self._refetches.avoidable_count
 
     def reset_avoidable_fetches(self) -> None:
         """Call this when the tier grows, since the blocks that it has lost say nothing about its new size."""
-        self.avoidable_fetch_count = 0
-        self._displaced_keys.clear()
+        self._refetches = RefetchMeter()
 
-    def record_read(self, key: int, counts_reuse: bool) -> None:
-        self._preloaded.discard(key)
-        if key in self._displaced_keys:
-            del self._displaced_keys[key]
-            self.avoidable_fetch_count += 1
-        elif key in self._refetched_keys:
-            self._refetched_keys.remove(key)
-        elif self.avoidable_fetch_count and self.needs_fetch(key):
-            self.avoidable_fetch_count -= 1
-        if key in self.unread or not counts_reuse:
-            self.unread.discard(key)
-        elif key in self.slots or (
-            self.evictable.record_miss(key) | self._disk_evictable.record_miss(key) or key in self.disk_slots
+    def resize_memory(self, slot_count: int) -> None:
+        """After a decrease, `retire_slots` removes the excess."""
+        self.memory.resize(slot_count)
+        if self._budget.disk_slot_count:
+            self.free_target = max(self._budget.max_request_blocks, slot_count // 16)
+
+    def retire_slots(self, max_count: int) -> list[int]:
+        """Take excess slots out of use: free ones, and then those of victims, with no time for a spill."""
+        count = min(self.memory.excess_count, max_count)
+        self._drop_victims(count)
+        return self.memory.retire(count)
+
+    def truncate_disk(self, slot_count: int) -> None:
+        """Forget the blocks in the disk slots from `slot_count` on, whose space the driver has freed."""
+        for chunk in [chunk for chunk in self.chunks.values() if max(chunk.disk, default=-1) >= slot_count]:
+            mask = chunk.disk.find_blocks(slot_count) & ~(chunk.in_flight | chunk.spilling)
+            self._disk.release(chunk.disk.pop_slots(mask))
+            if lost := mask ^ self._copies.remove_blocks(chunk.id, mask):
+                self._disk_evictable.remove_blocks(chunk.id, lost)
+                self._forget_blocks(chunk, lost)
+        self._disk.truncate(slot_count)
+
+    def get_chunk(self, chunk_id: int) -> ChunkState:
+        """Return a state to read. That of an unknown chunk is shared."""
+        return self.chunks.get(chunk_id, ABSENT_CHUNK)
+
+    def get_resident_slots(self, keys: range) -> list[int]:
+        """Return the slots of `keys`, up to the first block that has not arrived in memory."""
+        slots: list[int] = []
+        for chunk_id, mask in split_keys(keys):
+            chunk = self.get_chunk(chunk_id)
+            missing = mask & ~(chunk.memory.mask ^ chunk.in_flight)
+            slots += chunk.memory.get_slots(mask & (missing & -missing) - 1)
+            if missing:
+                break
+        return slots
+
+    def find_absent_key(self, keys: range) -> int | None:
+        """Return the first of `keys` that is in neither tier, and not in flight."""
+        for chunk_id, mask in split_keys(keys):
+            chunk = self.get_chunk(chunk_id)
+            if absent := mask & ~(chunk.memory.mask | chunk.disk.mask):
+                return (chunk_id << CHUNK_SHIFT) + get_first_index(absent)
+        return None
+
+    def needs_load(self, keys: range) -> bool:
+        """Whether one of `keys` has yet to arrive from the disk tier."""
+        chunks = ((self.get_chunk(chunk_id), mask) for chunk_id, mask in split_keys(keys))
+        return any(mask & chunk.disk.mask & (chunk.in_flight | ~chunk.memory.mask) for chunk, mask in chunks)
+
+    def has_read_blocks(self, keys: range) -> bool:
+        """Whether all of `keys` are in memory and have been read since they came."""
+        return not any(mask & ~self.get_chunk(chunk_id).reread for chunk_id, mask in split_keys(keys))
+
+    def get_uncached_mask(self, chunk_id: int) -> int:
+        """Return the blocks whose read needs a transfer, or would but for a prefetch."""
+        return ~self.chunks.get(chunk_id, ABSENT_CHUNK).reread
+
+    def get_max_prefetch_count(self, is_load: bool, is_ahead: bool) -> int:
+        """Without a free slot, a victim is dropped and not spilled. Only an urgent fetch may cause that."""
+        # While blocks return from disk, a dropped one would probably be fetched again.
+        is_disk_reused = self._fetch_count_since_load < self.memory.slot_count
+        must_wait = is_ahead or is_load or is_disk_reused or not self.spilling_count
+        return len(self.memory.free) if self.free_target and must_wait else self.available_count
+
+    def pin_blocks(self, chunk_id: int, mask: int) -> ChunkState:
+        if (chunk := self.chunks.get(chunk_id)) is None:
+            chunk = self.chunks[chunk_id] = ChunkState(chunk_id)
+        elif evictable := mask & chunk.evictable:
+            self.evictable.remove_blocks(chunk_id, evictable)
+        chunk.add_pins(mask)
+        return chunk
+
+    def unpin_blocks(self, chunk_id: int, mask: int) -> None:
+        chunk = self.chunks[chunk_id]
+        if mask := chunk.remove_pins(mask):
+            if evictable := mask & chunk.evictable:
+                self._enqueue_blocks(self.evictable, chunk, evictable)
+            if mask != evictable and (absent := mask & ~(chunk.memory.mask | chunk.disk.mask)):
+                self._forget_blocks(chunk, absent)
+
+    def record_read(self, chunk: ChunkState, mask: int) -> None:
+        chunk.preloaded &= ~mask
+        absent = mask & ~(chunk.memory.mask | chunk.disk.mask)
+        if self._refetches.avoidable_count or self._refetches.displaced.block_count:
+            self._refetches.record_read(chunk.id, mask & (absent | chunk.unread) & ~chunk.refetched)
+        chunk.refetched &= ~mask
+        if unread := mask & chunk.unread:
+            for source, count in chunk.remove_unread(unread):
+                source.used_blocks += count
+            self._waste_limit.record_use(chunk.id, unread)
+        if (mask := mask ^ unread) and chunk.id not in self.retained_chunk_ids:
+            if missed := mask & ~chunk.memory.mask:
+                ghosts = self.evictable.record_miss(chunk.id, missed)
+                mask &= ~absent | ghosts | self._disk_evictable.record_miss(chunk.id, missed)
+            self.frequent_count += (mask & ~chunk.frequent).bit_count()
+            chunk.frequent |= mask
+
+    def update_next_uses(self, chunk_id: int, mask: int) -> None:
+        chunk = self.get_chunk(chunk_id)
+        for queue, queued in (
+            (self.evictable, mask & chunk.evictable),
+            (self._disk_evictable, mask & chunk.disk.mask & ~chunk.memory.mask),
         ):
-            self._frequent.add(key)
+            if queued:
+                queue.remove_blocks(chunk_id, queued)
+                self._enqueue_blocks(queue, chunk, queued)
 
-    def update_next_use(self, key: int) -> None:
-        if key in self.slots:
-            queue = self.evictable
-        elif key in self.disk_slots:
-            queue = self._disk_evictable
-        else:
-            return
-        if queue.discard(key):
-            self._enqueue_block(queue, key)
-
-    def start_transfer(self, key: int, is_demand: bool) -> None:
-        """Bring an absent block to memory. `available_count` must be positive."""
-        if not self.free_slots:
-            self._drop(self.evictable.evict()[0])
-        slot = self.slots[key] = self.free_slots.pop()
-        self.in_flight.add(key)
-        if key in self.disk_slots:
-            self._fetch_count_since_load = 0
-            if not is_demand:
-                self._preloaded.add(key)
-            self._disk_evictable.discard(key)
-            self.loading[key] = self.disk_slots.pop(key)
-            self._add_disk_instruction(Load, key, self.loading[key])
-            return
-        self._fetch_count_since_load += 1
+    def start_load(self, chunk: ChunkState, mask: int, is_demand: bool) -> None:
+        """Bring pinned blocks from disk to memory. `available_count` must cover them."""
+        self._disk_evictable.remove_blocks(chunk.id, mask)
+        self._start_transfer(DEMAND_LOAD if is_demand else PRELOAD, chunk, mask)
+        self.loading_count += mask.bit_count()
+        self._fetch_count_since_load = 0
         if not is_demand:
-            self.unread.add(key)
-            if key in self._displaced_keys:  # Before its read, the window would evict further blocks.
-                del self._displaced_keys[key]
-                self._refetched_keys.add(key)
-                self.avoidable_fetch_count += 1
-        last = self.instructions[-1] if self.instructions else None
-        if (
-            isinstance(last, Fetch)
-            and last.first_key + len(last.slots) == key
-            and last.is_demand == is_demand
-            and key % BLOCKS_PER_CHUNK
-        ):
-            last.slots.append(slot)
-        else:
-            self.instructions.append(Fetch(key, [slot], is_demand))
+            chunk.preloaded |= mask
 
-    def complete_transfer(self, key: int) -> None:
-        self.in_flight.remove(key)
-        if key not in self._pin_counts:
-            self._make_evictable(key)
+    def start_fetch(self, chunk: ChunkState, mask: int, source: SourceStatistics | None) -> None:
+        """Like `start_load`, for absent blocks. `source` prefetches them, and is None for a demand."""
+        self._start_transfer(DEMAND if source is None else PREFETCH, chunk, mask)
+        self.fetching_count += mask.bit_count()
+        self._fetch_count_since_load += mask.bit_count()
+        if source is not None:
+            chunk.add_unread(mask, source)
+            # Before their read, the window would evict further blocks.
+            chunk.refetched |= self._refetches.record_fetch(chunk.id, mask)
 
-    def abort_transfer(self, key: int) -> None:
-        self.in_flight.remove(key)
-        self.unread.discard(key)
-        self._drop(key)
+    def repeat_fetch(self, chunk: ChunkState, mask: int) -> None:
+        """Fetch blocks whose transfer has failed again, as a demand, into the same slots."""
+        self._add_transfer(DEMAND, chunk, mask)
 
-    def release_loaded_slot(self, key: int, is_verified: bool) -> None:
-        disk_slot = self.loading.pop(key)
-        self._disk.record_load([disk_slot], is_verified)
-        if is_verified:
-            self._copies[key] = disk_slot
+    def complete_transfer(self, chunk: ChunkState, mask: int) -> None:
+        chunk.in_flight ^= mask
+        if loaded := mask & chunk.disk.mask:
+            self.loading_count -= loaded.bit_count()
+            self._copies.add_blocks(chunk.id, loaded)
+            self._disk.record_load([], is_verified=True)
+        self.fetching_count -= (mask ^ loaded).bit_count()
+        if evictable := mask & ~chunk.pinned:
+            self._enqueue_blocks(self.evictable, chunk, evictable)
 
-    def spill_victims(self, keeps_unpredicted: bool) -> None:
+    def fail_load(self, chunk: ChunkState, mask: int) -> None:
+        """The blocks count as fetches from now on, to be repeated or aborted."""
+        self._disk.record_load(chunk.disk.pop_slots(mask), is_verified=False)
+        self.loading_count -= mask.bit_count()
+        self.fetching_count += mask.bit_count()
+
+    def abort_fetch(self, chunk: ChunkState, mask: int) -> None:
+        chunk.in_flight ^= mask
+        self.fetching_count -= mask.bit_count()
+        chunk.remove_unread(mask)
+        self._waste_limit.forget_blocks(chunk.id, mask)
+        self._drop_blocks(chunk, mask)
+
+    def spill_victims(self, is_future_known: Callable[[], bool]) -> None:
         """Evict ahead of need, moving the victims that may be read again to disk."""
-        used_count = len(self.slots) + self._disk.used_count
-        self.peak_slot_count = max(self.peak_slot_count, used_count)
-        min_count = min(self.free_target // 4, SPILL_BATCH_BLOCKS)
-        if len(self.free_slots) + len(self.spilling) > self.free_target - min_count:
+        self.peak_slot_count = max(self.peak_slot_count, self.memory_block_count + self._disk.used_count)
+        count = self.free_target - len(self.memory.free) - self.spilling_count
+        if count < max(min(self.free_target // 4, SPILL_BATCH_BLOCKS), 1):
             return
-        while len(self.free_slots) + len(self.spilling) < self.free_target and self.evictable:
-            key, next_use = self.evictable.evict()
-            self._disk.record_eviction(1)
-            # A block that was prefetched and not read is worth a free disk slot, but no other block's.
-            is_useful = next_use is not None or (
-                keeps_unpredicted and (key not in self.unread or bool(self._disk or self._copies))
-            )
-            if is_useful and key not in self._copies and self._make_disk_room(next_use):
-                self.spilling[key] = self._disk.allocate(1)[0]
-                self._add_disk_instruction(Spill, key, self.spilling[key])
+        is_kept = not is_future_known()
+        while count > 0 and self.evictable.block_count:
+            victim = self.evictable.get_victim()
+            # A group leaves whole, unless that would empty a noticeable part of the tier.
+            mask = self.evictable.evict_blocks(victim, count + self.memory.slot_count // 32)
+            count -= mask.bit_count()
+            self._disk.record_eviction(mask.bit_count())
+            chunk = self.chunks[victim.chunk_id]
+            if victim.next_use is None and not is_kept:
+                self._drop_blocks(chunk, mask)
             else:
-                self._drop(key)
+                self._spill_blocks(chunk, mask, victim.next_use)
 
-    def complete_spill(self, key: int, is_written: bool) -> None:
-        disk_slot = self.spilling.pop(key)
-        if not is_written:
-            self._disk.retire([disk_slot])
-            if key not in self._pin_counts:
-                self._drop(key)
+    def complete_spill(self, chunk: ChunkState, mask: int, is_written: bool) -> None:
+        chunk.spilling ^= mask
+        self.spilling_count -= mask.bit_count()
+        if is_written:
+            for run in iterate_runs(mask):
+                self._disk.record_write(chunk.disk.get_slots(run))
+            if pinned := mask & chunk.pinned:
+                self._copies.add_blocks(chunk.id, pinned)
+        else:
+            self._disk.retire(chunk.disk.pop_slots(mask))
+        if unpinned := mask & ~chunk.pinned:
+            self._drop_blocks(chunk, unpinned)
+
+    def take_instructions(self) -> list[Instruction]:
+        """Return the transfers started since the last call, with one instruction for adjacent blocks."""
+        instructions: list[Instruction] = []
+        for (kind, chunk), mask in self._new_transfers.items():
+            for run in iterate_runs(mask):
+                first_key, slots = get_keys(chunk.id, run).start, chunk.memory.get_slots(run)
+                if kind <= PREFETCH:
+                    instructions.append(Fetch(first_key, slots, kind == DEMAND))
+                elif kind == SPILL:
+                    instructions.append(Spill(first_key, slots, chunk.disk.get_slots(run)))
+                else:
+                    instructions.append(
+                        Load(first_key, slots, chunk.disk.get_slots(run), kind == DEMAND_LOAD)
+                    )
+        self._new_transfers.clear()
+        return instructions
+
+    def _start_transfer(self, kind: int, chunk: ChunkState, mask: int) -> None:
+        self._drop_victims(count := mask.bit_count())
+        chunk.memory.add_slots(mask, self.memory.allocate(count))
+        chunk.in_flight |= mask
+        self._add_transfer(kind, chunk, mask)
+
+    def _add_transfer(self, kind: int, chunk: ChunkState, mask: int) -> None:
+        self._new_transfers[kind, chunk] = self._new_transfers.get((kind, chunk), 0) | mask
+
+    def _drop_victims(self, free_count: int) -> None:
+        while (count := free_count - len(self.memory.free)) > 0 and self.evictable.block_count:
+            victim = self.evictable.get_victim()
+            self._drop_blocks(self.chunks[victim.chunk_id], self.evictable.evict_blocks(victim, count))
+
+    def _spill_blocks(self, chunk: ChunkState, mask: int, next_use: int | None) -> None:
+        if copies := mask & chunk.disk.mask:
+            self._drop_blocks(chunk, copies)
+        useful = mask = mask ^ copies
+        if next_use is None and (unread := mask & chunk.unread):
+            # A block that was prefetched and not read is worth a free disk slot, but no other block's.
+            useful ^= unread ^ take_blocks(unread, len(self._disk) + self._copies.block_count)
+        self._free_disk_slots(useful.bit_count(), next_use)
+        if spilled := take_blocks(useful, len(self._disk)):
+            chunk.disk.add_slots(spilled, self._disk.allocate(spilled.bit_count()))
+            chunk.spilling |= spilled
+            self.spilling_count += spilled.bit_count()
+            self._add_transfer(SPILL, chunk, spilled)
+        if mask != spilled:
+            self._drop_blocks(chunk, mask ^ spilled)
+
+    def _free_disk_slots(self, free_count: int, next_use: int | None) -> None:
+        """Release copies, and then evict the blocks that are needed after `next_use`."""
+        while (count := free_count - len(self._disk)) > 0:
+            if self._copies.block_count:
+                chunk_id, mask = self._copies.pop_blocks(count)
+                self._disk.release(self.chunks[chunk_id].disk.pop_slots(mask))
+                continue
+            if not self._disk_evictable.block_count:
+                return
+            victim = self._disk_evictable.get_victim()
+            if victim.next_use is not None and (next_use is None or victim.next_use < next_use):
+                return
+            chunk, mask = self.chunks[victim.chunk_id], self._disk_evictable.evict_blocks(victim, count)
+            self._disk.release(chunk.disk.pop_slots(mask))
+            self._forget_blocks(chunk, mask)
+
+    def _enqueue_blocks(self, queue: EvictionQueue, chunk: ChunkState, mask: int) -> None:
+        chunk.planned &= ~mask
+        for next_use, part in self._find_next_uses(chunk.id, mask):
+            queue.add_blocks(chunk.id, part, PREDICTED, next_use)
+            chunk.planned |= part
+        if not (mask := mask & ~chunk.planned):
             return
-        self._disk.record_write([disk_slot])
-        if key in self._pin_counts:
-            self._copies[key] = disk_slot
-        else:
-            self._move_to_disk(key, disk_slot)
+        if chunk.id in self.retained_chunk_ids:
+            self._retention_clock += 1
+            queue.add_blocks(chunk.id, mask, PREDICTED, RETAINED_NEXT_USE - self._retention_clock)
+            return
+        if frequent := mask & chunk.frequent:
+            queue.add_blocks(chunk.id, frequent, FREQUENT)
+        if mask != frequent:
+            queue.add_blocks(chunk.id, mask ^ frequent, RECENT)
 
-    def _add_disk_instruction(self, kind: type[Load] | type[Spill], key: int, disk_slot: int) -> None:
-        last = self.instructions[-1] if self.instructions else None
-        if (
-            isinstance(last, Load | Spill)
-            and type(last) is kind
-            and last.keys.stop == key
-            and key % BLOCKS_PER_CHUNK
-        ):
-            last.slots.append(self.slots[key])
-            last.disk_slots.append(disk_slot)
-        else:
-            self.instructions.append(kind(key, [self.slots[key]], [disk_slot]))
+    def _drop_blocks(self, chunk: ChunkState, mask: int) -> None:
+        """Free the memory slots of blocks that are in no eviction queue."""
+        self.memory.release(chunk.memory.pop_slots(mask))
+        chunk.preloaded &= ~mask
+        if on_disk := mask & chunk.disk.mask:
+            self._copies.remove_blocks(chunk.id, on_disk)
+            self._enqueue_blocks(self._disk_evictable, chunk, on_disk)
+        if mask != on_disk:
+            self._forget_blocks(chunk, mask ^ on_disk)
 
-    def _move_to_disk(self, key: int, disk_slot: int) -> None:
-        self.free_slots.append(self.slots.pop(key))
-        self._preloaded.discard(key)
-        self.disk_slots[key] = disk_slot
-        self._enqueue_block(self._disk_evictable, key)
-
-    def _make_disk_room(self, next_use: int | None) -> bool:
-        if self._disk:
-            return True
-        if self._copies:
-            self._disk.release([self._copies.popitem()[1]])
-            return True
-        if not self._disk_evictable:
-            return False
-        victim_next_use = self._disk_evictable.get_victim()[1]
-        if victim_next_use is not None and (next_use is None or victim_next_use < next_use):
-            return False
-        victim = self._disk_evictable.evict()[0]
-        self._disk.release([self.disk_slots.pop(victim)])
-        self._forget(victim)
-        return True
-
-    def _make_evictable(self, key: int) -> None:
-        if key not in self.slots:
-            if key not in self.disk_slots:
-                self._forget(key)
-        elif key not in self.in_flight and key not in self.spilling:
-            self._enqueue_block(self.evictable, key)
-
-    def _enqueue_block(self, queue: EvictionQueue, key: int) -> None:
-        queue.add(key, self._get_next_use(key), key in self._frequent)
-
-    def _drop(self, key: int) -> None:
-        if key in self._copies:
-            self._move_to_disk(key, self._copies.pop(key))
-        else:
-            self.free_slots.append(self.slots.pop(key))
-            self._forget(key)
-
-    def _forget(self, key: int) -> None:
-        self._frequent.discard(key)
-        self._preloaded.discard(key)
-        self._refetched_keys.discard(key)
-        if key in self.unread:
-            self.unread.remove(key)
-            self._on_unread_drop(key)
-        elif (retired_count := self._budget.memory_slot_count - self.slot_count) > 0:
-            self._displaced_keys[key] = None
-            while len(self._displaced_keys) > retired_count:
-                self._displaced_keys.popitem(last=False)
+    def _forget_blocks(self, chunk: ChunkState, mask: int) -> None:
+        self.frequent_count -= (chunk.frequent & mask).bit_count()
+        chunk.frequent &= ~mask
+        chunk.refetched &= ~mask
+        if unread := mask & chunk.unread:
+            for source, count in chunk.remove_unread(unread):
+                self._waste_limit.record_drop(chunk.id, count, source)
+            self._waste_limit.forget_blocks(chunk.id, unread)
+        if mask != unread and (retired_count := self.memory.max_count - self.memory.slot_count):
+            self._refetches.displaced.add_blocks(chunk.id, mask ^ unread)
+            self._refetches.displaced.truncate(retired_count)
+        if not (chunk.memory.mask or chunk.disk.mask or chunk.pinned):
+            del self.chunks[chunk.id]

@@ -2,85 +2,118 @@
 
 import heapq
 from collections import OrderedDict
-from typing import Any
+from dataclasses import dataclass
 
-KEY_BITS = 64
-KEY_MASK = (1 << KEY_BITS) - 1
+from pinch.policy.scheduler.masks import BlockQueue, take_blocks
+
+SERIAL_BITS = 48
+SERIAL_MASK = (1 << SERIAL_BITS) - 1
+MAX_MERGE_DISTANCE_BLOCKS = 256
+RECENT, FREQUENT, PREDICTED = range(3)
+
+
+@dataclass(slots=True, eq=False)
+class Group:
+    """Blocks of one chunk that share a position in the order, so that they move to disk as one extent."""
+
+    chunk_id: int
+    mask: int
+    kind: int
+    next_use: int | None
+    serial: int  # The blocks that the queue had received before it.
 
 
 class EvictionQueue:
     """Evictable blocks: first the unpredicted ones under ARC, then the farthest predicted use first.
 
     ARC keeps blocks that were read once apart from those read again, so a scan cannot flush a hot set.
-    It moves the boundary between the two lists towards the one whose evicted keys are missed.
+    It moves the boundary between the two lists towards the one whose evicted blocks are missed.
     """
 
     def __init__(self, capacity: int) -> None:
+        self.block_count = 0
         self._capacity = capacity
+        self._merge_distance = min(capacity // 8, MAX_MERGE_DISTANCE_BLOCKS)
         self._recent_target = capacity / 2
-        # Both are indexed by is_frequent.
-        self._lists: tuple[OrderedDict[int, None], ...] = (OrderedDict(), OrderedDict())
-        self._ghosts: tuple[OrderedDict[int, None], ...] = (OrderedDict(), OrderedDict())
-        self._next_uses: dict[int, int] = {}
-        # Items are -next_use << KEY_BITS | key, since tuples load the garbage collector. Some are stale.
+        self._serial = 0
+        self._chunk_groups: dict[int, list[Group]] = {}
+        # These three are indexed by kind.
+        self._groups: tuple[dict[int, Group], ...] = (OrderedDict(), OrderedDict(), {})  # By serial.
+        self._block_counts = [0, 0, 0]
+        self._ghosts = BlockQueue(), BlockQueue()
+        # Items are -next_use << SERIAL_BITS | serial, since tuples slow garbage collection. Some are stale.
         self._heap: list[int] = []
-        self._containers: tuple[dict[int, Any], ...] = (*self._lists, self._next_uses)
-
-    def __len__(self) -> int:
-        return self.unpredicted_count + len(self._next_uses)
 
     @property
     def unpredicted_count(self) -> int:
-        return len(self._lists[0]) + len(self._lists[1])
+        return self.block_count - self._block_counts[PREDICTED]
 
-    def add(self, key: int, next_use: int | None, is_frequent: bool) -> None:
-        if next_use is None:
-            self._lists[is_frequent][key] = None
-            return
-        self._next_uses[key] = next_use
-        heapq.heappush(self._heap, -next_use << KEY_BITS | key)
-        if len(self._heap) > 2 * len(self._next_uses) + 64:
-            self._heap = [-use << KEY_BITS | other for other, use in self._next_uses.items()]
-            heapq.heapify(self._heap)
+    def add_blocks(self, chunk_id: int, mask: int, kind: int, next_use: int | None = None) -> None:
+        count, serial = mask.bit_count(), self._serial
+        self._serial += count
+        self.block_count += count
+        self._block_counts[kind] += count
+        groups = self._chunk_groups.setdefault(chunk_id, [])
+        if groups and (last := groups[-1]).kind == kind:
+            distance = serial - last.serial if next_use is None else abs(next_use - (last.next_use or 0))
+            if distance < self._merge_distance:
+                last.mask |= mask
+                return
+        group = self._groups[kind][serial] = Group(chunk_id, mask, kind, next_use, serial)
+        groups.append(group)
+        if next_use is not None:
+            heapq.heappush(self._heap, -next_use << SERIAL_BITS | serial)
+            if len(self._heap) > 2 * len(predicted := self._groups[PREDICTED]) + 64:
+                self._heap = [item for item in self._heap if item & SERIAL_MASK in predicted]
+                heapq.heapify(self._heap)
 
-    def discard(self, key: int) -> bool:
-        """Remove `key` and return whether it was present."""
-        for container in self._containers:
-            if key in container:
-                del container[key]
-                return True
-        return False
+    def remove_blocks(self, chunk_id: int, mask: int) -> None:
+        """All of `mask` must be present."""
+        for group in self._chunk_groups[chunk_id][::-1]:
+            if common := group.mask & mask:
+                self._shrink_group(group, common)
+                if not (mask := mask ^ common):
+                    return
 
-    def get_victim(self) -> tuple[int, int | None]:
-        """Return the key that `evict` would remove, and its next use."""
-        recent, frequent = self._lists
-        if recent and (
-            not frequent or len(recent) * self._capacity > self._recent_target * self.unpredicted_count
+    def get_victim(self) -> Group:
+        recent_count, frequent_count, _ = self._block_counts
+        if recent_count and (
+            not frequent_count
+            or recent_count * self._capacity > self._recent_target * (recent_count + frequent_count)
         ):
-            return next(iter(recent)), None
-        if frequent:
-            return next(iter(frequent)), None
-        while self._next_uses.get(key := self._heap[0] & KEY_MASK) != -(self._heap[0] >> KEY_BITS):
+            return next(iter(self._groups[RECENT].values()))
+        if frequent_count:
+            return next(iter(self._groups[FREQUENT].values()))
+        while (group := self._groups[PREDICTED].get(self._heap[0] & SERIAL_MASK)) is None:
             heapq.heappop(self._heap)
-        return key, self._next_uses[key]
+        return group
 
-    def evict(self) -> tuple[int, int | None]:
-        key, next_use = self.get_victim()
-        if next_use is None:
-            ghosts = self._ghosts[key in self._lists[1]]
-            ghosts[key] = None
-            if len(ghosts) > self._capacity // 2:
-                ghosts.popitem(last=False)
-        self.discard(key)
-        return key, next_use
+    def evict_blocks(self, victim: Group, max_count: int) -> int:
+        """Remove blocks of the result of `get_victim`, and return their mask."""
+        mask = take_blocks(victim.mask, max_count)
+        if victim.kind != PREDICTED:
+            self._ghosts[victim.kind].add_blocks(victim.chunk_id, mask)
+            self._ghosts[victim.kind].truncate(self._capacity // 2)
+        self._shrink_group(victim, mask)
+        return mask
 
-    def record_miss(self, key: int) -> bool:
-        """Adapt to a read of a block that is not in the tier. Return whether it was evicted recently."""
-        for ghosts, step in zip(self._ghosts, (1, -1), strict=True):
-            if key in ghosts:
-                del ghosts[key]
-                self._recent_target = min(
-                    max(self._recent_target + step, self._capacity / 16), self._capacity
-                )
-                return True
-        return False
+    def record_miss(self, chunk_id: int, mask: int) -> int:
+        """Adapt to a read of blocks that are not in the tier. Return those that were evicted recently."""
+        recent = self._ghosts[RECENT].remove_blocks(chunk_id, mask)
+        frequent = self._ghosts[FREQUENT].remove_blocks(chunk_id, mask)
+        if recent or frequent:
+            target = self._recent_target + recent.bit_count() - frequent.bit_count()
+            self._recent_target = min(max(target, self._capacity / 16), self._capacity)
+        return recent | frequent
+
+    def _shrink_group(self, group: Group, mask: int) -> None:
+        count = mask.bit_count()
+        self.block_count -= count
+        self._block_counts[group.kind] -= count
+        group.mask ^= mask
+        if not group.mask:
+            del self._groups[group.kind][group.serial]
+            groups = self._chunk_groups[group.chunk_id]
+            groups.remove(group)
+            if not groups:
+                del self._chunk_groups[group.chunk_id]

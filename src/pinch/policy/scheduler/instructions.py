@@ -28,6 +28,7 @@ class Load(NamedTuple):
     first_key: int
     slots: list[int]
     disk_slots: list[int]
+    is_demand: bool
 
     @property
     def keys(self) -> range:

@@ -4,9 +4,10 @@ import re
 from collections.abc import Iterator
 
 from pinch.common.errors import UsageError
-from pinch.model.access import BLOCK_INDEX_MASK
+from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS
 from pinch.model.digest import BLOCK_BYTES, ChunkReference
 from pinch.model.names import parse_size
+from pinch.policy.scheduler.masks import ALL_BLOCKS, CHUNK_SHIFT
 
 MASK_SHIFT = 10
 BIT_INDEX_MASK = (1 << MASK_SHIFT) - 1
@@ -14,6 +15,7 @@ BIT_INDEX_MASK = (1 << MASK_SHIFT) - 1
 EXEMPT_PAGE_BYTES = BLOCK_BYTES
 UNLIMITED_BYTES = 1 << 56
 SET_ENTRY_BYTES = 90
+VERSION_SHIFT = BLOCK_INDEX_BITS + ORDINAL_BITS
 
 
 class BlockSet:
@@ -35,6 +37,10 @@ class BlockSet:
 
     def __contains__(self, key: int) -> bool:
         return bool(self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & 1)
+
+    def get_chunk_mask(self, chunk_id: int) -> int:
+        key = chunk_id << CHUNK_SHIFT
+        return self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & ALL_BLOCKS
 
     def count_new_bytes(self, keys: range, file_size: int) -> int:
         return sum(size for _, _, size in self._find_new_blocks(keys, file_size))
@@ -85,6 +91,61 @@ class BlockSet:
             self.size += self.count_new_page_bytes(page)
             self._page_bytes += page.size
             self._page_ids.add(get_page_id(page))
+
+
+class FetchLimit:
+    """The limit for one version. Reads stall beyond it, and prefetch of further blocks stops at it."""
+
+    def __init__(self, max_bytes: int, earlier_bytes: int = 0) -> None:
+        """`earlier_bytes` have been read through the agents that this one replaces."""
+        self.max_bytes = max_bytes
+        self.read_blocks = BlockSet()
+        self.fetched_blocks = BlockSet()
+        self.read_blocks.size = self.fetched_blocks.size = earlier_bytes
+        self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
+
+    @property
+    def distinct_bytes(self) -> int:
+        return max(self.read_blocks.size, self.blocked_bytes)
+
+    @property
+    def is_exceeded(self) -> bool:
+        """Whether so much was fetched that the first read of each block must be a demand."""
+        return self.fetched_blocks.size > self.max_bytes
+
+    def admit_read(self, new_bytes: int, is_required: bool = True) -> bool:
+        """Return whether a read may add `new_bytes` to the distinct bytes. If not, a required one stalls."""
+        if new_bytes and self.read_blocks.size + new_bytes > self.max_bytes:
+            if is_required:
+                self.blocked_bytes = self.read_blocks.size + new_bytes
+            return False
+        return True
+
+    def merge_counted(self, masks: list[tuple[int, bytes]], page_ids: list[int]) -> None:
+        self.read_blocks.merge_counted(masks, page_ids)
+        self.fetched_blocks.merge_counted(masks, page_ids)
+
+
+class FetchLimits(list[FetchLimit]):
+    """The limits of the opened versions, in their order. Without any, nothing is limited."""
+
+    def get_prefetchable_mask(self, chunk_id: int) -> int:
+        """Fetching a block again adds no distinct bytes, so the limit does not apply to it."""
+        if not self:
+            return ALL_BLOCKS
+        limit = self[chunk_id >> VERSION_SHIFT - CHUNK_SHIFT]
+        is_below = limit.fetched_blocks.size < limit.max_bytes
+        return ALL_BLOCKS if is_below else limit.fetched_blocks.get_chunk_mask(chunk_id)
+
+    def may_widen(self) -> bool:
+        """Unread bytes count towards the limit on the prefetch of new blocks, so they get only half of it."""
+        return all(
+            2 * (limit.fetched_blocks.size - limit.read_blocks.size) < limit.max_bytes for limit in self
+        )
+
+    def is_withheld(self, key: int) -> bool:
+        limit = self[key >> VERSION_SHIFT]
+        return limit.is_exceeded and key not in limit.read_blocks
 
 
 def get_page_id(page: ChunkReference) -> int:

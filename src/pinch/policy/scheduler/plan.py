@@ -1,21 +1,18 @@
 """A plan follows one predicted sequence of blocks: what was read, what is prefetched, what was passed."""
 
 import math
-from array import array
 from collections import deque
 from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 
-from pinch.model.access import Extent, get_block_keys
+from pinch.model.access import Extent
+from pinch.policy.scheduler.entries import EntrySequence, RetiredBlocks
 
-PENDING, PINNED, RETIRED = range(3)
-NO_POSITION = -1
 PROVEN_BLOCKS = 32
 TRUSTED_ACCURACY = 0.8
 SPARSE_WASTE_RATIO = 0.25
 PACE_WINDOW_SECONDS = 0.25
 CREDIT_PER_USED_BLOCK = 3
-MAX_EMPTY_EXTENT_COUNT = 256
 MIN_OPEN_ENDED_BLOCKS = 8
 
 
@@ -45,31 +42,13 @@ class Prediction:
     max_waste_ratio: float = math.inf  # Of its source's unused to its used blocks.
 
 
-class RecentBlocks:
-    """The last blocks read. Reading one again is neither a new use nor an entry of a plan."""
-
-    def __init__(self, capacity: int) -> None:
-        self.keys: set[int] = set()
-        self._queue: deque[int] = deque()
-        self._capacity = capacity
-
-    def add(self, key: int) -> int | None:
-        """Add a key that is not present, and return the one that it displaces."""
-        self.keys.add(key)
-        self._queue.append(key)
-        if len(self._queue) <= self._capacity:
-            return None
-        oldest = self._queue.popleft()
-        self.keys.remove(oldest)
-        return oldest
-
-
-class Plan:
-    """Entries have positions. Those before `head` are retired; prefetch continues at `frontier`."""
+class Plan(EntrySequence):
+    """A prediction's entries, with the reader's position and pace in them, and the credit that they earn."""
 
     def __init__(
         self, prediction: Prediction, file_id_base: int, recent_count: int, origin: int, access_index: int
     ) -> None:
+        super().__init__(prediction.extents, file_id_base, recent_count)
         self.prediction = prediction
         self.origin = origin  # The scheduler's block clock at position 0.
         self.last_access_index = access_index  # When it was started or last matched.
@@ -78,10 +57,7 @@ class Plan:
         self.growth: float = CREDIT_PER_USED_BLOCK
         self.is_active = True
         self.is_paused = False
-        self.is_settled = False  # Its window and its buffer stay full until its next match.
-        self.is_exhausted = False
-        self.head = self.frontier = self.end = 0
-        self.pinned_count = 0
+        self.is_buffered = self.is_window_full = False  # Once set, each holds until its next match.
         self.confirmed_count = 0
         self.wasted_count = 0
         self.has_explained_read = False  # Its last match named every block that was not cached already.
@@ -89,18 +65,7 @@ class Plan:
         self.value = 0.0  # The blocks that it predicted usefully, and the worth of the misses avoided.
         self.guides_eviction = False
         self.accuracy = prediction.initial_accuracy  # Over the last few hundred entries.
-        self.first_positions: dict[int, int] = {}
-        self._last_positions: dict[int, int] = {}  # Only for keys with several entries.
-        self._file_id_base = file_id_base
-        self._base = 0
-        self._keys = array("q")
-        self._next_positions = array("q")
-        self._states = bytearray()
-        self._unbuffered_keys = range(0)
-        self._recent = RecentBlocks(recent_count)
-        self._reach = 0
         self._uncached_position = 0  # Of the next uncached entry after the last one that was confirmed.
-        self._retired_count = 0
         self._matched_positions: deque[int] = deque()
         self._match_count = 0
         self._lead_position = 0  # The largest of `_matched_positions`.
@@ -138,11 +103,10 @@ class Plan:
 
     def has_same_entries(self, other: "Plan") -> bool:
         """Whether both plans continue with the same PROVEN_BLOCKS entries."""
-        keys = self._get_next_keys()
-        return len(keys) == PROVEN_BLOCKS and keys == other._get_next_keys()
-
-    def _get_next_keys(self) -> "array[int]":
-        return self._keys[self.head - self._base : self.head - self._base + PROVEN_BLOCKS]
+        if self.get_next_keys(1) != other.get_next_keys(1):
+            return False
+        keys = self.get_next_keys(PROVEN_BLOCKS)
+        return len(keys) == PROVEN_BLOCKS and keys == other.get_next_keys(PROVEN_BLOCKS)
 
     def continue_counts(self, previous: "Plan") -> None:
         self.confirmed_count, self._match_count = previous.confirmed_count, previous._match_count
@@ -154,127 +118,45 @@ class Plan:
         blocks = self._pace_blocks / self._pace_seconds * lead_seconds + 2 * self._last_match_blocks + 4
         return max(blocks, self.prediction.min_window_blocks)
 
-    def extend(self, end: int) -> list[int]:
-        """Buffer entries up to position `end`, and return the keys that had no entry before."""
-        new_keys = []
-        extent_count = 0
-        while self.end < end and not self.is_exhausted:
-            if not self._unbuffered_keys:
-                extent_count += 1
-                # Extents may add no entry, so their number is bounded too.
-                if extent_count > MAX_EMPTY_EXTENT_COUNT or not self._read_extent():
-                    break
-            keys = self._unbuffered_keys[: end - self.end]
-            self._unbuffered_keys = self._unbuffered_keys[len(keys) :]
-            for key in keys:
-                if key in self._recent.keys:
-                    continue
-                self._recent.add(key)
-                if key in self.first_positions:
-                    previous = self._last_positions.get(key, self.first_positions[key])
-                    self._next_positions[previous - self._base] = self._last_positions[key] = self.end
-                else:
-                    self.first_positions[key] = self.end
-                    new_keys.append(key)
-                self._keys.append(key)
-                self._next_positions.append(NO_POSITION)
-                self._states.append(PENDING)
-                self.end += 1
-                extent_count = 0
-        return new_keys
+    def precedes_uncached_entry(self, masks: dict[int, int], get_uncached_mask: Callable[[int], int]) -> bool:
+        """Return whether a block of `masks` has an entry before the next entry that needs a fetch."""
+        positions = [position for item in masks.items() for position, _ in self.find_positions(*item)[:1]]
+        if not positions:
+            return False
+        if self._uncached_position < (position := min(positions)):
+            start = self._uncached_position
+            self._uncached_position = self.find_uncached_position(start, position, get_uncached_mask)
+        return self._uncached_position >= position
 
-    def peek_key(self) -> int | None:
-        """Return the key of the next entry to prefetch."""
-        index = self._states.find(PENDING, max(self.frontier, self.head) - self._base)
-        self.frontier = self.end if index < 0 else index + self._base
-        return None if index < 0 else self._keys[index]
-
-    def pin_entry(self) -> None:
-        self._states[self.frontier - self._base] = PINNED
-        self.pinned_count += 1
-        self.frontier += 1
-        self._reach = max(self._reach, self.frontier)
-
-    def unpin_entries(self) -> list[int]:
-        """Rewind the frontier, and return the keys of the entries that were pinned."""
-        keys, index = [], 0
-        for _ in range(self.pinned_count):
-            index = self._states.index(PINNED, index)
-            self._states[index] = PENDING
-            keys.append(self._keys[index])
-        self.pinned_count = 0
-        self.frontier = self.head
-        self.is_settled = False
-        return keys
-
-    def precedes_uncached_entry(self, keys: list[int], is_uncached: Callable[[int], bool]) -> bool:
-        """Return whether any of `keys` has an entry before the next entry that needs a fetch."""
-        position = min(self.first_positions.get(key, self.end) for key in keys)
-        self._uncached_position = max(self._uncached_position, self.head)
-        while self._uncached_position < position < self.end:
-            index = self._uncached_position - self._base
-            if self._states[index] != RETIRED and is_uncached(self._keys[index]):
-                return False
-            self._uncached_position += 1
-        return position < self.end
-
-    def skip_cached_entries(self, is_uncached: Callable[[int], bool], slack: int) -> list[tuple[int, bool]]:
+    def skip_cached_entries(self, get_uncached_mask: Callable[[int], int], slack: int) -> list[RetiredBlocks]:
         """After a match of uncached blocks, retire the cached entries more than `slack` before it."""
         position = self._matched_positions[-1]
         self._uncached_position = max(self._uncached_position, position)
-        retired = []
-        while self.head < position - slack:
-            index = self.head - self._base
-            if self._states[index] != RETIRED:
-                if is_uncached(self._keys[index]):
-                    break
-                retired.append((self._keys[index], self._retire(self.head)))
-            self.head += 1
-        return retired
+        if self.head >= position - slack:
+            return []
+        return self.retire_before(self.find_uncached_position(self.head, position - slack, get_uncached_mask))
 
-    def match_keys(self, keys: list[int], time: float, slack: int) -> list[tuple[int, bool]]:
-        """Retire the entries that a read confirms, and return (key, was pinned) for each.
-
-        An entry counts only within `slack` of the prefetch window. One farther ahead is a coincidence or
-        a jump, and the predictor decides which.
-        """
-        retired: list[tuple[int, bool]] = []
-        first_position = NO_POSITION
-        for key in keys:
-            position = self.first_positions.get(key, NO_POSITION)
-            if NO_POSITION < position < self._reach + slack:
-                self._reach = max(self._reach, position)
-                if not retired:
-                    first_position = position
-                retired.append((key, self._retire(position)))
+    def match_blocks(self, masks: dict[int, int], time: float, slack: int) -> list[RetiredBlocks]:
+        """Retire the entries that a read confirms, and record the reader's position and pace."""
+        retired_count = self.retired_count
+        position, retired = self.retire_matches(masks, slack)
         if retired:
-            self._matched_positions.append(first_position)
+            self._matched_positions.append(position)
             self._match_count += 1
-            self._lead_position = max(self._lead_position, first_position)
-            self._record_progress(len(retired), time)
+            self._lead_position = max(self._lead_position, position)
+            self._record_progress(self.retired_count - retired_count, time)
         return retired
 
-    def expire_entries(self, reorder_count: int) -> list[tuple[int, bool]]:
-        """Retire the entries that the reader has passed, and return (key, was pinned) for each."""
+    def expire_entries(self, reorder_count: int) -> list[RetiredBlocks]:
+        """Retire the entries that the reader has passed."""
+        positions, limit = self._matched_positions, 0
         reorder_count = max(reorder_count, self.prediction.min_reorder_count)
-        while len(self._matched_positions) > reorder_count:
-            self._matched_positions.popleft()
-        limit = 0
-        if self._match_count % (1 + reorder_count // 64) == 0:  # A long window is scanned less often.
-            self._lead_position = max(self._matched_positions)
-            limit = min(self._matched_positions) if len(self._matched_positions) == reorder_count else 0
-        retired = []
-        while self.head < self.end:
-            index = self.head - self._base
-            if self._states[index] != RETIRED:
-                if self.head >= limit:
-                    break
-                retired.append((self._keys[index], self._retire(self.head)))
-            self.head += 1
-        if (count := self.head - self._base) > 1024:
-            del self._keys[:count], self._next_positions[:count], self._states[:count]
-            self._base = self.head
-        return retired
+        while len(positions) > reorder_count:
+            positions.popleft()
+        if self._match_count % (1 + reorder_count // 32) == 0:  # A long window is scanned less often.
+            self._lead_position = max(positions)
+            limit = min(positions) if len(positions) == reorder_count else 0
+        return self.retire_before(limit)
 
     def record_outcome(
         self, used_count: int, wasted_count: int, cached_balance: int, max_credit: int
@@ -296,7 +178,7 @@ class Plan:
     def get_score(self, unread_count: int) -> float | None:
         """Return the useful share of what the plan prefetched or would have, or None if that is nothing."""
         unresolved_count = max(
-            min(self.prediction.initial_blocks, self.end) - self._retired_count, unread_count
+            min(self.prediction.initial_blocks, self.end) - self.retired_count, unread_count
         )
         total = self.value + self.wasted_count + unresolved_count
         return self.value / total if total else None
@@ -311,32 +193,3 @@ class Plan:
             self._pace_seconds = self._pace_seconds * decay + elapsed
         self._last_match_time = time
         self._last_match_blocks = block_count
-
-    def _read_extent(self) -> bool:
-        try:
-            extent = next(self.prediction.extents)
-        except StopIteration:
-            self.is_exhausted = True
-            return False
-        if extent is None:
-            return False
-        file, offset, length = extent
-        start, stop = max(offset, 0), min(offset + length, file.entry.size)
-        if start < stop and not file.is_inline:
-            self._unbuffered_keys = get_block_keys(self._file_id_base + file.ordinal, start, stop - start)
-        return True
-
-    def _retire(self, position: int) -> bool:
-        """Retire the first entry of a key, and return whether it was pinned."""
-        index = position - self._base
-        key, next_position = self._keys[index], self._next_positions[index]
-        if next_position == NO_POSITION:
-            del self.first_positions[key]
-            self._last_positions.pop(key, None)
-        else:
-            self.first_positions[key] = next_position
-        was_pinned = self._states[index] == PINNED
-        self.pinned_count -= was_pinned
-        self._retired_count += 1
-        self._states[index] = RETIRED
-        return was_pinned

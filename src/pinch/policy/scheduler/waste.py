@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from pinch.model.digest import BLOCKS_PER_CHUNK
+from pinch.model.digest import BLOCK_BYTES
 
 MAX_WASTED_SHARE = 0.25  # Of the blocks that reads have needed from the cluster.
 MAX_HIT_BALANCE = 32
@@ -21,8 +21,8 @@ class SourceStatistics:
     max_miss_count: int = 0
 
 
-def locate_chunk_bit(key: int) -> tuple[int, int]:
-    index, shift = divmod(key // BLOCKS_PER_CHUNK % DROPPED_BIT_COUNT, 8)
+def locate_chunk_bit(chunk_id: int) -> tuple[int, int]:
+    index, shift = divmod(chunk_id % DROPPED_BIT_COUNT, 8)
     return index, 1 << shift
 
 
@@ -33,6 +33,9 @@ class WasteLimit:
     """
 
     def __init__(self) -> None:
+        self.unused_bytes = 0  # Prefetched from the network, and not read.
+        # For the cached blocks among those, by chunk ID: their mask, and the bit and padding of a short one.
+        self._unused_blocks: dict[int, tuple[int, int, int]] = {}
         self._allowance = 0.0
         self._miss_count = 0
         self._dropped_chunks = bytearray()  # A bitmap of those that have lost an unread block, once one has.
@@ -46,25 +49,44 @@ class WasteLimit:
             balance = max(source.max_miss_count - self._miss_count, -1) + 1
             source.max_miss_count = self._miss_count + min(balance, MAX_HIT_BALANCE)
 
-    def record_drop(self, key: int, source: SourceStatistics) -> None:
-        source.dropped_blocks += 1
+    def record_arrival(self, chunk_id: int, mask: int, unread: int, fetched_bytes: int) -> None:
+        """The blocks of `mask` have arrived. Only the last can be short."""
+        unused, short_bit, padding_bytes = self._unused_blocks.get(chunk_id, (0, 0, 0))
+        if missing_bytes := mask.bit_count() * BLOCK_BYTES - fetched_bytes:
+            short_bit, padding_bytes = 1 << mask.bit_length() - 1, missing_bytes
+        mask &= unread & ~unused
+        self._unused_blocks[chunk_id] = unused | mask, short_bit, padding_bytes
+        self.unused_bytes += mask.bit_count() * BLOCK_BYTES - (padding_bytes if mask & short_bit else 0)
+
+    def record_use(self, chunk_id: int, mask: int) -> None:
+        self.unused_bytes -= self.forget_blocks(chunk_id, mask)
+
+    def forget_blocks(self, chunk_id: int, mask: int) -> int:
+        """Return the bytes that the blocks have added to `unused_bytes`."""
+        unused, short_bit, padding_bytes = self._unused_blocks.pop(chunk_id, (0, 0, 0))
+        if unused & ~mask:
+            self._unused_blocks[chunk_id] = unused & ~mask, short_bit, padding_bytes
+        mask &= unused
+        return mask.bit_count() * BLOCK_BYTES - (padding_bytes if mask & short_bit else 0)
+
+    def record_drop(self, chunk_id: int, block_count: int, source: SourceStatistics) -> None:
+        source.dropped_blocks += block_count
         self._dropped_chunks = self._dropped_chunks or bytearray(DROPPED_BIT_COUNT // 8 + 1)
-        index, bit = locate_chunk_bit(key)
+        index, bit = locate_chunk_bit(chunk_id)
         self._dropped_chunks[index] |= bit
 
-    def admit_prefetch(self, key: int, source: SourceStatistics, is_widening: bool) -> bool:
-        """Charge the fetch of `key`, or return False. A widening source does not expect it to be read."""
-        wasted_count = source.prefetched_blocks - source.used_blocks if is_widening else source.dropped_blocks
-        if wasted_count <= source.used_blocks:
-            return True
-        # A stream ahead of a sparse reader drops most blocks, but fetches each once and avoids the misses.
-        index, bit = locate_chunk_bit(key)
-        is_exempt = source.max_miss_count > self._miss_count
-        if (
-            self._dropped_chunks
-            and self._allowance < 1
-            and (not is_exempt or self._dropped_chunks[index] & bit)
-        ):
-            return False
-        self._allowance -= 1
-        return True
+    def admit_prefetch(self, chunk_id: int, count: int, source: SourceStatistics, is_widening: bool) -> int:
+        """Charge up to `count` blocks, and return how many. A widening source does not expect their read."""
+        if is_widening:
+            free_count = min(max(2 * source.used_blocks - source.prefetched_blocks + 1, 0), count)
+        else:
+            free_count = count if source.dropped_blocks <= source.used_blocks else 0
+        charged_count = count - free_count
+        if charged_count and self._dropped_chunks:
+            # A stream ahead of a sparse reader drops most blocks, but fetches each once and avoids misses.
+            index, bit = locate_chunk_bit(chunk_id)
+            if source.max_miss_count <= self._miss_count or self._dropped_chunks[index] & bit:
+                charged_count = min(charged_count, max(int(self._allowance), 0))
+        self._allowance -= charged_count
+        source.prefetched_blocks += free_count + charged_count
+        return free_count + charged_count

@@ -95,7 +95,7 @@ class Simulation:
             if not self._events or self._events[0][0] > self._now:
                 self._execute_instructions()
         result.compute_seconds = self._now - result.stall_seconds
-        result.unused_blocks = self.scheduler.unused_prefetch_bytes // BLOCK_BYTES + len(cache.in_flight)
+        result.unused_blocks = self.scheduler.unused_prefetch_bytes // BLOCK_BYTES + cache.in_flight_count
         result.distinct_blocks = len(self._distinct_keys)
         if len(self._library.open_segment):
             result.trace.append(self._library.open_segment)
@@ -118,7 +118,7 @@ class Simulation:
                 length = min(read.length, file.entry.size - read.offset)
                 keys = get_block_keys(file.ordinal, read.offset, length)
                 self._distinct_keys.update(keys)
-                is_hit = all(key in cache.slots and key not in cache.in_flight for key in keys)
+                is_hit = len(cache.get_resident_slots(keys)) == len(keys)
                 time = self._stall_start_time if self._waiting_readers else self._now
                 access = Access(read.stream, file, read.offset, length, time - self._result.stall_seconds)
                 self.ensemble.observe(access, self.scheduler.record_read(read.stream, keys))

@@ -342,16 +342,15 @@ class Agent:
                     session.file_id_base,
                     session.version,
                     session.registration.run_id,
-                    min(session.max_fetch_bytes, UNLIMITED_BYTES),
+                    min(session.limit.max_bytes, UNLIMITED_BYTES),
                     services.settings.path_log,
                 )
             elif isinstance(request, messages.AddReadBlocks):
                 for session in self._sessions[:1]:
-                    session.read_blocks.merge_counted(request.masks, request.page_ids)
-                    session.fetched_blocks.merge_counted(request.masks, request.page_ids)
+                    session.limit.merge_counted(request.masks, request.page_ids)
             elif isinstance(request, messages.SetLimit):
                 for session in self._sessions:
-                    session.max_fetch_bytes = resolve_max_fetch(request.max_fetch, session.version.size, 0)
+                    session.limit.max_bytes = resolve_max_fetch(request.max_fetch, session.version.size, 0)
         except PinchError as error:
             reply = Failure.from_error(error)
             reply.is_run_end = isinstance(error, RunEndedError)
@@ -383,7 +382,7 @@ class Agent:
         try:
             session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
             query, inputs = services.settings.trace_query, services.settings.inputs
-            comparison = (admission.traces, query, inputs, session.version.number, session.max_fetch_bytes)
+            comparison = (admission.traces, query, inputs, session.version.number, session.limit.max_bytes)
             if list_exceeding_traces(*comparison):
                 # The scan may enter this run's mount, which needs the event loop. A slow one admits the run.
                 with contextlib.suppress(TimeoutError):
@@ -393,6 +392,7 @@ class Agent:
             await end_run()
             raise
         self._sessions.append(session)
+        self._services.scheduler.limits.append(session.limit)
         if len(self._sessions) == 2:
             self._loop.call_later(CHECK_SECONDS, self._limit_session_memory)
         for alias in (version, "", str(session.version.number)):

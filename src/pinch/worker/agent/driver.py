@@ -122,49 +122,16 @@ class Driver:
         self.shared_cache = shared_cache
         self._sessions = sessions
         self._disk = disk
-        self._guarded_sessions: list[Session] = []
-        services.scheduler.may_prefetch = self._may_prefetch
         services.scheduler.on_error = services.record.prediction_guard.report_error
 
     def step(self, on_reply: Callable[[int], None]) -> None:
-        self._update_guard()
-        if self._sessions:
-            self.arena.fetch_counters[0] = self._sessions[0].read_blocks.size
-            self.arena.fetch_counters[1] = min(self._sessions[0].max_fetch_bytes, 1 << 62)
         scheduler = self.services.scheduler
+        self.arena.update_guard(scheduler.limits)
         scheduler.is_prefetch_enabled = self.services.record.failure is None
-        # Unread bytes count towards the limit on the prefetch of new blocks, so they get only a part of it.
-        scheduler.is_widening_enabled = all(
-            session.fetched_blocks.size - session.read_blocks.size < session.max_fetch_bytes / 2
-            for session in self._sessions
-        )
         self._execute_instructions(scheduler.take_instructions(), on_reply)
 
-    def start_demands(self, admitted_keys: range, on_reply: Callable[[int], None]) -> None:
-        scheduler = self.services.scheduler
-        if self._guarded_sessions:
-            for key in admitted_keys:
-                if key in scheduler.cache.slots:
-                    self.arena.review_slot(scheduler.cache.slots[key])
-        self._execute_instructions(scheduler.take_demand_instructions(), on_reply)
-
-    def _may_prefetch(self, key: int) -> bool:
-        """Fetching a block again adds no distinct bytes, so --max-fetch does not apply to it."""
-        session = self._sessions[key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
-        return session.fetched_blocks.size < session.max_fetch_bytes or key in session.fetched_blocks
-
-    def _update_guard(self) -> None:
-        """Once more than --max-fetch has been fetched, the first read of each block must be a demand."""
-        sessions = [
-            session for session in self._sessions if session.fetched_blocks.size > session.max_fetch_bytes
-        ]
-        if sessions != self._guarded_sessions:
-            self._guarded_sessions = sessions
-            self.arena.set_guard(self._is_withheld if sessions else None)
-
-    def _is_withheld(self, key: int) -> bool:
-        session = self._sessions[key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
-        return key not in session.read_blocks and session in self._guarded_sessions
+    def start_demands(self, on_reply: Callable[[int], None]) -> None:
+        self._execute_instructions(self.services.scheduler.take_demand_instructions(), on_reply)
 
     def _execute_instructions(self, instructions: list[Instruction], on_reply: Callable[[int], None]) -> None:
         for instruction in instructions:
@@ -192,9 +159,9 @@ class Driver:
                 lambda: self.services.scheduler.is_awaited(keys),
             )
             return
-        session.fetched_blocks.add_blocks(keys, receiver.location[0].entry.size)
-        if session.fetched_blocks.size > session.max_fetch_bytes:
-            self._update_guard()
+        session.limit.fetched_blocks.add_blocks(keys, receiver.location[0].entry.size)
+        if session.limit.is_exceeded:
+            self.arena.update_guard(self.services.scheduler.limits)
         if fetch.is_demand and session.warmer is not None:
             session.warmer.note_miss()
         if self.shared_cache is None:

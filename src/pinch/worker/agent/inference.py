@@ -8,7 +8,6 @@ analysis's, cannot delay or fail a read, and obeys the budget and --max-fetch.
 import asyncio
 import contextlib
 import fcntl
-import itertools
 import os
 import signal
 import socket
@@ -23,7 +22,7 @@ import msgspec
 from pinch.common.errors import PinchError
 from pinch.common.system.procfs import read_cpu_seconds
 from pinch.common.system.resources import get_memory_limit
-from pinch.model.access import Extent, get_block_keys
+from pinch.model.access import BLOCK_INDEX_MASK, Extent, get_block_keys
 from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
 from pinch.model.manifest import File, PageMissingError
 from pinch.model.protocol import TraceSummary
@@ -170,11 +169,8 @@ class InferenceHost:
     def _read_cached(self, file: File, max_length: int) -> bytes:
         """Return the start of `file`, up to the first block that is not in memory."""
         cache, length = self._services.scheduler.cache, min(file.entry.size, max_length)
-        keys = itertools.takewhile(
-            lambda key: key in cache.slots and key not in cache.in_flight,
-            get_block_keys(self._session.file_id_base + file.ordinal, 0, length),
-        )
-        return b"".join(self._arena.memory.get_slot_view(cache.slots[key]) for key in keys)[:length]
+        slots = cache.get_resident_slots(get_block_keys(self._session.file_id_base + file.ordinal, 0, length))
+        return b"".join(self._arena.memory.get_views(slots))[:length]
 
     def _start_early(self) -> None:
         """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""
@@ -365,19 +361,21 @@ class InferenceHost:
         cache = scheduler.cache
         keys = get_block_keys(self._session.file_id_base + file.ordinal, offset, length)
         deadline = time.monotonic() + FETCH_TIMEOUT_SECONDS
-        pieces, plan = [], None
-        for position, key in enumerate(keys):
-            while key not in cache.slots or key in cache.in_flight:
-                if time.monotonic() > deadline or not (
-                    scheduler.is_prefetch_enabled and scheduler.may_prefetch(key)
-                ):
-                    return None
-                if key not in cache.slots and (plan is None or not plan.is_active):
-                    start = offset - offset % BLOCK_BYTES + position * BLOCK_BYTES
+        pieces: list[bytes] = []
+        plan = None
+        while keys:
+            if slots := cache.get_resident_slots(keys):
+                pieces += map(bytes, self._arena.memory.get_views(slots))
+                scheduler.record_decoder_read(keys[: len(slots)])
+                keys = keys[len(slots) :]
+                continue
+            if time.monotonic() > deadline or not scheduler.may_prefetch(keys.start):
+                return None
+            if cache.find_absent_key(keys[:1]) is not None or cache.needs_load(keys[:1]):
+                start = (keys.start & BLOCK_INDEX_MASK) * BLOCK_BYTES
+                if plan is None or not plan.is_active:
                     plan = self._start_plan([(file, start, offset + length - start)])
-                await asyncio.sleep(POLL_SECONDS)
-            pieces.append(bytes(self._arena.memory.get_slot_view(cache.slots[key])))
-            scheduler.record_decoder_read(key)
+            await asyncio.sleep(POLL_SECONDS)
         if plan is not None:
             scheduler.cancel_plan(plan)
         return b"".join(pieces)[offset % BLOCK_BYTES :][:length]

@@ -22,10 +22,9 @@ class LimitStalls:
     def __contains__(self, request: Hashable) -> bool:
         return request in self._deadlines
 
-    def block_request(self, request: Hashable, session: Session, new_bytes: int, chunk: MissingChunk) -> None:
-        """Call this for each attempt of a request whose `new_bytes` exceed the limit."""
-        session.blocked_bytes = session.read_blocks.size + new_bytes
-        limit = f"the --max-fetch limit of {format_size(session.max_fetch_bytes)}"
+    def block_request(self, request: Hashable, session: Session, chunk: MissingChunk) -> None:
+        """Call this for each attempt of a request that the limit refuses."""
+        limit = f"the --max-fetch limit of {format_size(session.limit.max_bytes)}"
         now = time.monotonic()
         if (suspended_seconds := now - self._last_attempt_time - MAX_RETRY_GAP_SECONDS) > 0:
             self.extend_deadlines(suspended_seconds)

@@ -58,13 +58,13 @@ class PageRequests:
             data = session.pages.get_cached_data(chunk)
             self._end_request(request, PageData(data) if data else Failure.from_error(self._record.failure))
             return
-        new_bytes = session.read_blocks.count_new_page_bytes(chunk)
-        if session.exceeds_limit(new_bytes):
+        new_bytes = session.limit.read_blocks.count_new_page_bytes(chunk)
+        if not session.limit.admit_read(new_bytes):
             request.stall.cause = "limit"
-            self._stalls.block_request(request, session, new_bytes, session.pages.describe_page(chunk, {}))
+            self._stalls.block_request(request, session, session.pages.describe_page(chunk, {}))
             return
         self._stalls.release_request(request)
-        session.read_blocks.add_page(chunk)
+        session.limit.read_blocks.add_page(chunk)
         try:
             self._end_request(request, PageData(session.pages.get_requested_data(chunk)))
         except PageMissingError:

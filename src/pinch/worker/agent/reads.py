@@ -89,6 +89,11 @@ class ReadTracker:
 
     def reply(self, scheduler_id: int) -> None:
         if miss := self._scheduled_misses.get(scheduler_id):
+            if self._driver.arena.is_guarded:  # The blocks now count as read.
+                keys = get_block_keys(miss.demand.file_id, miss.demand.offset, miss.demand.length)
+                self._driver.arena.show_slots(
+                    keys.start, self._services.scheduler.cache.get_resident_slots(keys)
+                )
             miss.reply_time = time.monotonic()
             miss.reader.send(miss.request_id, Done())
             self._services.record.stall_meter.end_stall(miss.stall)
@@ -160,7 +165,7 @@ class ReadTracker:
         self.timeline.add_access(wall_time, file, offset, keys, miss is not None)
         if miss is not None and miss.stall.cause != "limit":
             miss.stall.cause = classify_miss(self._services.scheduler, keys)
-        session.read_blocks.add_blocks(keys, file.entry.size)
+        session.limit.read_blocks.add_blocks(keys, file.entry.size)
         blocks = self._services.scheduler.record_read(stream, keys)
         if miss is not None:
             self._send_demand(miss, keys)
@@ -177,13 +182,13 @@ class ReadTracker:
         keys = get_block_keys(demand.file_id, demand.offset, demand.length)
         try:
             file = session.get_file(demand.file_id & ORDINAL_MASK)
-            new_bytes = session.read_blocks.count_new_bytes(keys, file.entry.size)
-            if session.exceeds_limit(new_bytes):
+            new_bytes = session.limit.read_blocks.count_new_bytes(keys, file.entry.size)
+            if not session.limit.admit_read(new_bytes, is_required=not demand.is_readahead):
                 miss.stall.cause = "limit"
                 if demand.is_readahead:
                     self._decline_readahead(miss)
                     return
-                self._stalls.block_request(miss, session, new_bytes, describe_block(session, keys[-1], {}))
+                self._stalls.block_request(miss, session, describe_block(session, keys[-1], {}))
                 return
         except PageMissingError as error:
             self._stalls.release_request(miss)
@@ -198,4 +203,4 @@ class ReadTracker:
         miss.scheduler_id = next(self._scheduler_ids)
         self._scheduled_misses[miss.scheduler_id] = miss
         self._services.scheduler.request_blocks(miss.scheduler_id, keys)
-        self._driver.start_demands(keys, self.reply)
+        self._driver.start_demands(self.reply)

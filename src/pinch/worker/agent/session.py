@@ -18,7 +18,7 @@ from pinch.model.placement import ClusterMap
 from pinch.model.protocol import Admission
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import Budget
-from pinch.policy.scheduler.limit import BlockSet, resolve_max_fetch
+from pinch.policy.scheduler.limit import FetchLimit, resolve_max_fetch
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.metadata_client import MetadataClient
 from pinch.worker.agent.page_cache import PageCache
@@ -84,13 +84,10 @@ class Session:
         self.keeps_registration = False  # Another process ends it.
         self.cluster_map = admission.cluster_map
         self.file_id_base = file_id_base
-        self.max_fetch_bytes = resolve_max_fetch(
+        max_fetch_bytes = resolve_max_fetch(
             settings.max_fetch, self.version.size, services.budget.total_bytes
         )
-        self.read_blocks = BlockSet()
-        self.fetched_blocks = BlockSet()
-        self.read_blocks.size = self.fetched_blocks.size = settings.earlier_read_bytes
-        self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
+        self.limit = FetchLimit(max_fetch_bytes, settings.earlier_read_bytes)
         self.last_read_time = 0.0
         self._services = services
         self._trace_upload: asyncio.Task[None] | None = None
@@ -105,8 +102,8 @@ class Session:
             services.metadata.addresses,
             services.page_cache,
             services.schedule_step,
-            self.fetched_blocks,
-            lambda: self.max_fetch_bytes,
+            self.limit.fetched_blocks,
+            lambda: self.limit.max_bytes,
         )
         self.manifest = Manifest(self.version.root, self.pages.get_page)
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
@@ -126,13 +123,9 @@ class Session:
     def capability(self) -> str:
         return self.registration.capability
 
-    @property
-    def distinct_bytes(self) -> int:
-        return max(self.read_blocks.size, self.blocked_bytes)
-
     def count_retained_bytes(self) -> int:
         """Estimate what `release_caches` cannot free."""
-        block_set_bytes = self.read_blocks.memory_bytes + self.fetched_blocks.memory_bytes
+        block_set_bytes = self.limit.read_blocks.memory_bytes + self.limit.fetched_blocks.memory_bytes
         return SESSION_BYTES + self.version.root.chunk.size + block_set_bytes
 
     def count_cached_bytes(self) -> int:
@@ -145,10 +138,6 @@ class Session:
         self.pages.release_root_page()
         self.traces.release_segments()
         self.predictors.forget_reads()
-
-    def exceeds_limit(self, new_bytes: int) -> bool:
-        """Whether --max-fetch blocks a read that adds `new_bytes` to the distinct bytes read."""
-        return new_bytes > 0 and self.read_blocks.size + new_bytes > self.max_fetch_bytes
 
     def start(self, admission: Admission, connections: list[Connection], has_shared_cache: bool) -> None:
         services = self._services

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from pinch.model.stalls import StallCause, StallReport, create_stall_report, get_bucket_microseconds
+from pinch.policy.scheduler.masks import split_keys
 from pinch.policy.scheduler.scheduler import Scheduler
 
 
@@ -17,12 +18,9 @@ class Stall:
 
 def classify_miss(scheduler: Scheduler, keys: range) -> StallCause:
     """Call before the scheduler gets the read, which would make every miss look late."""
-    cache = scheduler.cache
-    absent_key = next((key for key in keys if key not in cache.slots and key not in cache.disk_slots), None)
-    if absent_key is not None:
-        is_predicted = any(absent_key in plan.first_positions for plan in scheduler.plans)
-        return "unrequested" if is_predicted else "unpredicted"
-    return "disk" if any(key not in cache.slots or key in cache.loading for key in keys) else "late"
+    if (key := scheduler.cache.find_absent_key(keys)) is not None:
+        return "unrequested" if scheduler.find_plans(dict(split_keys(range(key, key + 1)))) else "unpredicted"
+    return "disk" if scheduler.cache.needs_load(keys) else "late"
 
 
 class StallMeter:

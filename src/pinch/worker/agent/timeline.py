@@ -33,8 +33,7 @@ class TimelineRecorder:
         """Call before the scheduler gets the read's demand, which would make every miss look late."""
         outcome: Outcome = "hit"
         if has_waited:
-            cache = self._scheduler.cache
-            outcome = "late" if all(key in cache.slots or key in cache.disk_slots for key in keys) else "miss"
+            outcome = "late" if self._scheduler.cache.find_absent_key(keys) is None else "miss"
         sample, index = self._samples[outcome], self._access_counts[outcome]
         self._access_counts[outcome] = index + 1
         if index % sample.stride == 0:
@@ -83,7 +82,7 @@ class TimelineRecorder:
                 self._access_counts["late"],
                 record.bytes_fetched,
                 record.stall_meter.get_total_seconds(now),
-                self._budget.get_used_bytes(len(cache.slots)),
-                len(cache.disk_slots) * BLOCK_BYTES,
+                self._budget.get_used_bytes(cache.memory_block_count),
+                cache.disk_block_count * BLOCK_BYTES,
             )
         )

@@ -85,9 +85,9 @@ class TraceExchange:
     async def upload_last_segment(self, is_complete: bool) -> None:
         segment = self.library.open_segment
         uploads = [self._live.upload_last_segments()]
-        is_exceeded = self._session.distinct_bytes > self._session.max_fetch_bytes
+        is_exceeded = self._session.limit.distinct_bytes > self._session.limit.max_bytes
         timeout_seconds = EXCEEDED_LIMIT_TIMEOUT_SECONDS if is_exceeded else FINAL_TIMEOUT_SECONDS
-        if self._session.distinct_bytes and not self._is_truncated:
+        if self._session.limit.distinct_bytes and not self._is_truncated:
             data = segment.encode() if len(segment) else None
             uploads.append(self._upload(data, is_complete, max(timeout_seconds, TIMEOUT_SECONDS)))
         with contextlib.suppress(TimeoutError):
@@ -136,7 +136,7 @@ class TraceExchange:
                 self._create_query(),
                 session.version.number,
                 count,
-                session.distinct_bytes,
+                session.limit.distinct_bytes,
                 is_complete,
             )
             if inputs := self._services.settings.inputs:

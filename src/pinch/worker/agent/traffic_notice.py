@@ -18,8 +18,8 @@ class TrafficNotice:
         fetched_bytes = self._services.record.bytes_fetched
         if fetched_bytes <= 2 * self._announced_bytes:
             return
-        distinct_bytes = sum(session.fetched_blocks.total_bytes for session in self._sessions)
-        max_bytes = sum(min(2 * session.max_fetch_bytes, session.version.size) for session in self._sessions)
+        distinct_bytes = sum(session.limit.fetched_blocks.total_bytes for session in self._sessions)
+        max_bytes = sum(min(2 * session.limit.max_bytes, session.version.size) for session in self._sessions)
         if fetched_bytes > max(max_bytes, distinct_bytes) + PREFETCH_OVERSHOOT_BYTES:
             self._announced_bytes = fetched_bytes
             print_notice(

@@ -1,0 +1,138 @@
+"""The state of one chunk's blocks, as masks."""
+
+from pinch.policy.scheduler.masks import iterate_runs
+from pinch.policy.scheduler.waste import SourceStatistics
+
+
+class SlotMap(list[int]):
+    """The slots of the blocks in `mask`, in the blocks' order. Adjacent blocks are a slice."""
+
+    __slots__ = ("mask",)
+
+    def __init__(self) -> None:
+        self.mask = 0
+
+    def get_slots(self, run: int) -> list[int]:
+        start = (self.mask & (run & -run) - 1).bit_count()
+        return self[start : start + run.bit_count()]
+
+    def find_blocks(self, min_slot: int) -> int:
+        """Return the blocks whose slot is at least `min_slot`."""
+        if min(self) >= min_slot:
+            return self.mask
+        indexes = (index for index in range(self.mask.bit_length()) if self.mask >> index & 1)
+        return sum(1 << index for index, slot in zip(indexes, self, strict=True) if slot >= min_slot)
+
+    def add_slots(self, mask: int, slots: list[int]) -> None:
+        self.mask |= mask
+        offset = 0
+        for run in iterate_runs(mask):
+            start, count = (self.mask & (run & -run) - 1).bit_count(), run.bit_count()
+            self[start:start] = slots[offset : offset + count]
+            offset += count
+
+    def pop_slots(self, mask: int) -> list[int]:
+        slots: list[int] = []
+        for run in iterate_runs(mask):
+            start = (self.mask & (run & -run) - 1).bit_count()
+            stop = start + run.bit_count()
+            slots += self[start:stop]
+            del self[start:stop]
+            self.mask ^= run
+        return slots
+
+
+class ChunkState:
+    __slots__ = (
+        "_extra_pins",
+        "disk",
+        "frequent",
+        "id",
+        "in_flight",
+        "memory",
+        "pinned",
+        "planned",
+        "preloaded",
+        "refetched",
+        "sources",
+        "spilling",
+        "unread",
+    )
+
+    def __init__(self, chunk_id: int) -> None:
+        self.id = chunk_id
+        self.memory = SlotMap()  # Resident and in flight.
+        self.disk = SlotMap()  # Written and being written. A loaded block keeps its disk slot as a copy.
+        self.in_flight = 0  # To memory. Those with a disk slot are loads, and the others fetches.
+        self.spilling = 0
+        self.pinned = 0
+        self.unread = 0  # Prefetched, and not read since.
+        self.sources: tuple[tuple[SourceStatistics, int], ...] = ()  # A partition of `unread`.
+        self.preloaded = 0  # Loaded from disk for a plan, and not read since.
+        self.frequent = 0  # Read again while cached, or soon after an eviction.
+        self.planned = 0  # They had a use in a plan when they last entered an eviction queue.
+        self.refetched = 0  # Unread, and counted as avoidable fetches at their prefetch.
+        self._extra_pins: tuple[int, ...] = ()  # Item i has bit i of each block's pin count less one.
+
+    @property
+    def evictable(self) -> int:
+        return self.memory.mask & ~(self.pinned | self.in_flight | self.spilling)
+
+    @property
+    def reread(self) -> int:
+        """The blocks whose read needs no transfer, and would need none without a prefetch."""
+        return self.memory.mask & ~(self.unread | self.preloaded)
+
+    def add_pins(self, mask: int) -> None:
+        carry = self.pinned & mask
+        self.pinned |= mask
+        if carry:
+            planes = []
+            for plane in self._extra_pins:
+                planes.append(plane ^ carry)
+                carry &= plane
+            self._extra_pins = (*planes, carry) if carry else tuple(planes)
+
+    def remove_pins(self, mask: int) -> int:
+        """Return the blocks that lose their last pin."""
+        if self._extra_pins:
+            borrow = 0
+            for plane in self._extra_pins:
+                borrow |= plane & mask
+            mask ^= borrow
+            planes = []
+            for plane in self._extra_pins:
+                planes.append(plane ^ borrow)
+                borrow &= ~plane
+            self._extra_pins = tuple(planes if planes[-1] else planes[:-1])
+        self.pinned ^= mask
+        return mask
+
+    def find_source(self, mask: int) -> SourceStatistics | None:
+        """Return a source that has prefetched an unread block of `mask`."""
+        for source, unread in self.sources:
+            if unread & mask:
+                return source
+        return None
+
+    def add_unread(self, mask: int, source: SourceStatistics) -> None:
+        self.unread |= mask
+        sources = []
+        for other, unread in self.sources:
+            if other is source:
+                mask |= unread
+            else:
+                sources.append((other, unread))
+        self.sources = (*sources, (source, mask))
+
+    def remove_unread(self, mask: int) -> list[tuple[SourceStatistics, int]]:
+        """Return the sources that prefetched blocks of `mask`, each with their count."""
+        self.unread &= ~mask
+        counts, sources = [], []
+        for source, unread in self.sources:
+            if unread & mask:
+                counts.append((source, (unread & mask).bit_count()))
+            if unread := unread & ~mask:
+                sources.append((source, unread))
+        self.sources = tuple(sources)
+        return counts

@@ -1,0 +1,242 @@
+"""The buffered part of a predicted sequence of blocks: what is pending, what is pinned, what is retired."""
+
+import bisect
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from pinch.model.access import Extent, get_block_keys
+from pinch.policy.scheduler.masks import (
+    BLOCK_MASK,
+    CHUNK_SHIFT,
+    Blocks,
+    RecentBlocks,
+    get_first_index,
+    get_keys,
+    iterate_runs,
+)
+
+MAX_EMPTY_EXTENT_COUNT = 256
+MAX_RETIRED_ENTRY_COUNT = 256
+
+RetiredBlocks = tuple[int, int, int]  # chunk ID, mask, mask of those that were pinned
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    """Adjacent blocks of one chunk, at adjacent positions. Block i has the position `origin + i`."""
+
+    chunk_id: int
+    origin: int
+    first_index: int
+    pending: int  # The blocks that are not retired.
+    pinned: int = 0  # A subset of `pending`.
+
+
+class EntrySequence:
+    """Each block has a position. Those before `head` are retired, and prefetch continues at `frontier`."""
+
+    def __init__(self, extents: Iterator[Extent | None], file_id_base: int, recent_count: int) -> None:
+        self.head = self.frontier = self.end = 0
+        self.is_exhausted = False
+        self.pinned_count = 0
+        self.retired_count = 0
+        self.chunk_entries: dict[int, list[Entry]] = {}  # Those with a pending block, in order, by chunk ID.
+        self._extents = extents
+        self._file_id_base = file_id_base
+        self._entries: list[Entry] = []
+        self._head_index = self._frontier_index = 0  # In `_entries`.
+        self._unbuffered_keys = range(0)
+        self._recent = RecentBlocks(recent_count)
+        self._reach = 0  # The farthest position that was pinned or read.
+
+    @property
+    def object_count(self) -> int:
+        """The entries and lists of entries, which determine the sequence's memory."""
+        return len(self._entries) + len(self.chunk_entries)
+
+    def extend(self, end: int, max_entry_count: int) -> list[Blocks]:
+        """Buffer the entries that start before position `end`, and return their blocks."""
+        added: list[Blocks] = []
+        recent, empty_count = self._recent, 0
+        start, stop = self._unbuffered_keys.start, self._unbuffered_keys.stop
+        while self.end < end and len(added) < max_entry_count:
+            if start >= stop:
+                # Extents may add no entry, so their number is bounded too.
+                empty_count += 1
+                if empty_count > MAX_EMPTY_EXTENT_COUNT or (keys := self._read_extent()) is None:
+                    break
+                start, stop = keys.start, keys.stop
+                if start >= stop:
+                    continue
+            chunk_id, count = start >> CHUNK_SHIFT, min((start | BLOCK_MASK) + 1, stop) - start
+            mask = (1 << count) - 1 << (start & BLOCK_MASK) & ~recent.masks.get(chunk_id, 0)
+            start += count
+            if mask:
+                empty_count = 0
+                recent.add_blocks(chunk_id, mask)
+                added.append((chunk_id, mask))
+                for run in (mask,) if mask.bit_count() == count else iterate_runs(mask):
+                    self._append_run(chunk_id, run)
+        self._unbuffered_keys = range(start, stop)
+        return added
+
+    def names_blocks(self, chunk_id: int, mask: int) -> bool:
+        for entry in self.chunk_entries.get(chunk_id, ()):  # noqa: SIM110 (`any` takes twice as long)
+            if entry.pending & mask:
+                return True
+        return False
+
+    def get_pending_mask(self, chunk_id: int) -> int:
+        mask = 0
+        for entry in self.chunk_entries[chunk_id]:
+            mask |= entry.pending
+        return mask
+
+    def find_positions(self, chunk_id: int, mask: int) -> list[tuple[int, int]]:
+        """Return the first entries of the blocks in `mask`, in order, as (position, mask)."""
+        positions = []
+        for entry in self.chunk_entries.get(chunk_id, ()):
+            if common := entry.pending & mask:
+                positions.append((entry.origin + get_first_index(common), common))
+                if not (mask := mask ^ common):
+                    break
+        return positions
+
+    def find_uncached_position(self, start: int, stop: int, get_uncached_mask: Callable[[int], int]) -> int:
+        """Return the position of the first pending, uncached block from `start` on, or else `stop`."""
+        entries = self._entries
+        index = bisect.bisect(entries, start, key=lambda entry: entry.origin + entry.first_index)
+        for index in range(max(index - 1, self._head_index), len(entries)):  # noqa: B020
+            entry = entries[index]
+            if entry.origin + entry.first_index >= stop:
+                break
+            if mask := entry.pending & get_uncached_mask(entry.chunk_id) & -1 << max(start - entry.origin, 0):
+                return min(entry.origin + get_first_index(mask), stop)
+        return stop
+
+    def get_next_keys(self, count: int) -> list[int]:
+        """Return the keys of the first `count` pending blocks."""
+        keys: list[int] = []
+        for entry in itertools.islice(self._entries, self._head_index, None):
+            for run in iterate_runs(entry.pending):
+                keys += get_keys(entry.chunk_id, run)
+            if len(keys) >= count:
+                break
+        return keys[:count]
+
+    def peek_blocks(self) -> Blocks | None:
+        """Return the next blocks to prefetch."""
+        entries, index = self._entries, max(self._frontier_index, self._head_index)
+        while index < len(entries):
+            entry = entries[index]
+            if mask := entry.pending ^ entry.pinned:
+                self._frontier_index, self.frontier = index, entry.origin + get_first_index(mask)
+                return entry.chunk_id, mask
+            index += 1
+        self._frontier_index, self.frontier = index, self.end
+        return None
+
+    def pin_blocks(self, mask: int) -> None:
+        """`mask` has the first blocks of the result of `peek_blocks`."""
+        entry = self._entries[self._frontier_index]
+        entry.pinned |= mask
+        self.pinned_count += mask.bit_count()
+        self.frontier = entry.origin + mask.bit_length()
+        self._reach = max(self._reach, self.frontier)
+
+    def iterate_pinned_blocks(self) -> Iterator[Blocks]:
+        window = self._entries[self._head_index : self._frontier_index + 1]
+        return ((entry.chunk_id, entry.pinned) for entry in window if entry.pinned)
+
+    def unpin_entries(self) -> list[Blocks]:
+        """Rewind the frontier, and return the blocks that were pinned."""
+        blocks = list(self.iterate_pinned_blocks())
+        for entry in self._entries[self._head_index : self._frontier_index + 1]:
+            entry.pinned = 0
+        self.pinned_count, self.frontier, self._frontier_index = 0, self.head, self._head_index
+        return blocks
+
+    def retire_matches(self, masks: dict[int, int], slack: int) -> tuple[int, list[RetiredBlocks]]:
+        """Retire the first entry of each block in `masks`. Return the first position too.
+
+        An entry counts only within `slack` of the prefetch window. One farther ahead is a coincidence or
+        a jump, and the predictor decides which.
+        """
+        first_position, retired = self.end, []
+        for chunk_id, mask in masks.items():
+            matches = []
+            for entry in self.chunk_entries.get(chunk_id, ()):
+                if common := entry.pending & mask:
+                    position = entry.origin + get_first_index(common)
+                    if position >= self._reach + slack:
+                        break
+                    self._reach = max(self._reach, entry.origin + common.bit_length() - 1)
+                    first_position = min(first_position, position)
+                    matches.append((entry, common))
+                    if not (mask := mask ^ common):
+                        break
+            for entry, common in matches:
+                retired.append(self._retire_blocks(entry, common))
+        return first_position, retired
+
+    def retire_before(self, position: int) -> list[RetiredBlocks]:
+        """Retire the blocks before `position`, and advance `head` to the first pending block."""
+        entries, index, retired = self._entries, self._head_index, []
+        head = self.end
+        while index < len(entries):
+            entry = entries[index]
+            count = min(position - entry.origin, BLOCK_MASK + 1)
+            if count > 0 and (passed := entry.pending & (1 << count) - 1):
+                retired.append(self._retire_blocks(entry, passed))
+            if entry.pending:
+                head = entry.origin + get_first_index(entry.pending)
+                break
+            index += 1
+        if index > MAX_RETIRED_ENTRY_COUNT:
+            del entries[:index]
+            self._frontier_index, index = max(self._frontier_index - index, 0), 0
+        self.head, self._head_index = head, index
+        return retired
+
+    def _read_extent(self) -> range | None:
+        try:
+            extent = next(self._extents)
+        except StopIteration:
+            self.is_exhausted = True
+            return None
+        if extent is None:
+            return None
+        file, offset, length = extent
+        start, stop = max(offset, 0), min(offset + length, file.entry.size)
+        if start >= stop or file.is_inline:
+            return range(0)
+        return get_block_keys(self._file_id_base + file.ordinal, start, stop - start)
+
+    def _append_run(self, chunk_id: int, run: int) -> None:
+        count = run.bit_count()
+        first_index = run.bit_length() - count
+        origin = self.end - first_index
+        self.end += count
+        entries = self.chunk_entries.get(chunk_id)
+        if entries is None:
+            entries = self.chunk_entries[chunk_id] = []
+        elif (last := entries[-1]).origin == origin and last is self._entries[-1]:
+            last.pending |= run
+            self._frontier_index = min(self._frontier_index, len(self._entries) - 1)
+            return
+        entries.append(entry := Entry(chunk_id, origin, first_index, run))
+        self._entries.append(entry)
+
+    def _retire_blocks(self, entry: Entry, mask: int) -> RetiredBlocks:
+        pinned = entry.pinned & mask
+        entry.pinned ^= pinned
+        entry.pending ^= mask
+        self.pinned_count -= pinned.bit_count()
+        self.retired_count += mask.bit_count()
+        if not entry.pending:
+            entries = self.chunk_entries[entry.chunk_id]
+            entries.remove(entry)
+            if not entries:
+                del self.chunk_entries[entry.chunk_id]
+        return entry.chunk_id, mask, pinned

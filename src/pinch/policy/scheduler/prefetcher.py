@@ -1,0 +1,198 @@
+"""Decides how far each plan's window reaches, and starts the transfers that fill it.
+
+Each plan pins a contiguous window of its next entries, so a prefetched block cannot be evicted before the
+reader uses or passes it, and every possible victim is needed later than every incoming block. Windows
+leave a reserve of slots, so demand requests always make progress.
+"""
+
+from collections.abc import Callable
+
+from pinch.model.digest import BLOCKS_PER_CHUNK
+from pinch.policy.scheduler.demands import DemandQueue
+from pinch.policy.scheduler.limit import FetchLimits
+from pinch.policy.scheduler.link import IN_FLIGHT_ROUND_TRIPS, MIN_IN_FLIGHT_BLOCKS, LinkEstimate
+from pinch.policy.scheduler.masks import take_blocks
+from pinch.policy.scheduler.plan import Plan
+from pinch.policy.scheduler.tracker import BATCH_BLOCKS, PlanTracker
+from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
+
+MAX_LOADING_BLOCKS = 64  # A demand for the disk tier waits behind them.
+LEAD_LATENCY_MULTIPLE = 3
+OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
+
+
+class Prefetcher:
+    def __init__(
+        self,
+        tracker: PlanTracker,
+        demands: DemandQueue,
+        link: LinkEstimate,
+        waste_limit: WasteLimit,
+        limits: FetchLimits,
+    ) -> None:
+        self._cache = tracker.cache
+        self._tracker = tracker
+        self._demands = demands
+        self.link = link
+        self._waste_limit = waste_limit
+        self._limits = limits
+
+    @property
+    def available_count(self) -> int:
+        """The slots that prefetch may take."""
+        return self._cache.available_count - self._demands.reserve_count
+
+    def advance_plans(
+        self, is_enabled: bool, may_widen: bool, block_clock: int, on_error: Callable[[Exception], None]
+    ) -> None:
+        """Extend and fill the plans that have matched a read or that wait for a resource.
+
+        Unless `may_widen`, no plan fetches more than it expects to be read.
+        """
+        tracker = self._tracker
+        max_fetching_count = self.link.max_in_flight_blocks
+        for plan in [plan for plan in tracker.plans if not (plan.is_buffered and plan.is_window_full)]:
+            try:
+                if not plan.is_buffered:
+                    self._update_plan(plan)
+                if plan.is_window_full or not plan.is_active:
+                    continue
+                if plan.is_paused or not plan.credit:
+                    plan.is_window_full = True
+                elif (may_widen if plan.prediction.credit_per_access else is_enabled) and (
+                    link_count := max_fetching_count - self._cache.fetching_count
+                ) > 0:
+                    plan.is_window_full = self._fill_window(plan, link_count, block_clock)
+            except Exception as error:
+                tracker.cancel_plan(plan)
+                on_error(error)
+
+    def _update_plan(self, plan: Plan) -> None:
+        tracker = self._tracker
+        if plan.is_exhausted and plan.head == plan.end:
+            tracker.cancel_plan(plan)
+            return
+        plan.is_buffered = tracker.extend_plan(plan)
+        if (is_trusted := plan.is_trusted) or plan.credit < BATCH_BLOCKS:
+            tracker.set_eviction_guide(plan, is_trusted)
+            tracker.update_next_uses()
+
+    def _fill_window(self, plan: Plan, link_count: int, block_clock: int) -> bool:
+        """Pin and fetch the plan's next entries. Return whether only a match can allow more."""
+        if plan.peek_blocks() is None:
+            return plan.is_exhausted
+        lead_count = plan.lead_count
+        # Waiting for a batch lets adjacent blocks share a request.
+        min_count = max(1, min(BATCH_BLOCKS, lead_count // 4))
+        required_count = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * self.link.latency_seconds + 0.01)
+        count = min(
+            max(required_count - lead_count, self._count_spare_slots(plan)),
+            self._get_credit(plan, block_clock) - plan.pinned_count,
+        )
+        if count < min_count:
+            return True
+        if link_count < min_count:
+            return False
+        shared_count = self._count_shared_slots()
+        count = self._limit_to_share(plan, min(count, link_count), shared_count, lead_count < required_count)
+        if count < min_count:
+            return shared_count > 0 and not plan.prediction.is_exhaustive
+        self._pin_entries(plan, int(count), lead_count > required_count / 2)
+        return False
+
+    def _count_spare_slots(self, plan: Plan) -> float:
+        """Prefetch beyond the reader's pace absorbs bursts, but takes only slots that hold nothing useful."""
+        if not plan.is_trusted:
+            return 0
+        cache = self._cache
+        spare_count = (
+            len(cache.memory.free) + cache.evictable.unpredicted_count - 2 * self._demands.reserve_count
+        )
+        if spare_count <= 0:
+            return 0
+        share = cache.slot_count / sum(other.is_trusted for other in self._tracker.plans)
+        return min(spare_count, share - plan.pinned_count)
+
+    def _get_credit(self, plan: Plan, block_clock: int) -> float:
+        if not plan.prediction.is_open_ended or plan.is_sparse:
+            return plan.credit
+        max_count = max(
+            OPEN_ENDED_WINDOW_SHARE * block_clock,
+            IN_FLIGHT_ROUND_TRIPS * self.link.spare_blocks,
+            plan.prediction.min_open_ended_blocks,
+        )
+        return min(plan.credit, max_count)
+
+    def _count_shared_slots(self) -> int:
+        """With several readers, the last slots are for the plans whose windows are below an equal share."""
+        if len(self._tracker.streams) <= 1:
+            return 0
+        usable_count = self._cache.slot_count - self._demands.reserve_count
+        count = min(usable_count // 2, BLOCKS_PER_CHUNK * (self._tracker.stream_count - 1))
+        return max(count, usable_count // 6)  # A process that reads alone may be ahead of others that start.
+
+    def _limit_to_share(self, plan: Plan, count: float, shared_count: int, is_behind: bool) -> float:
+        """Return how many of `count` further slots the plan may pin."""
+        cache, reserve_count = self._cache, self._demands.reserve_count
+        if count <= cache.available_count - reserve_count - shared_count:
+            return count
+        if is_behind:
+            self._tracker.pause_idle_plans(plan.last_access_index)
+        available_count = cache.available_count - reserve_count
+        if shared_count and count > available_count - shared_count:
+            usable_count = cache.slot_count - reserve_count
+            share = usable_count / max(sum(not other.is_paused for other in self._tracker.plans), 4 / 3)
+            if plan.is_trusted or plan.prediction.credit_per_access:
+                share = max(share, usable_count / 4)
+            count = min(count, max(share - plan.pinned_count, available_count - shared_count))
+        return min(count, available_count)
+
+    def _pin_entries(self, plan: Plan, count: int, is_ahead: bool) -> None:
+        """Pin up to `count` blocks in order, and stop at the first whose transfer has to wait."""
+        cache, source = self._cache, self._tracker.statistics[plan.prediction.source]
+        sufficient_count = max(IN_FLIGHT_ROUND_TRIPS * self.link.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS)
+        while count and (blocks := plan.peek_blocks()):
+            chunk_id, mask = blocks[0], take_blocks(blocks[1], count)
+            chunk, first_bit = cache.get_chunk(chunk_id), mask & -mask
+            if first_bit & chunk.memory.mask:
+                cache.pin_blocks(chunk_id, mask := get_prefix(mask, chunk.memory.mask))
+            elif first_bit & chunk.disk.mask:
+                max_count = min(
+                    MAX_LOADING_BLOCKS - cache.loading_count, cache.get_max_prefetch_count(True, True)
+                )
+                if not (
+                    mask := take_blocks(get_prefix(mask, chunk.disk.mask & ~chunk.memory.mask), max_count)
+                ):
+                    return
+                cache.start_load(cache.pin_blocks(chunk_id, mask), mask, is_demand=False)
+            else:
+                is_ahead = is_ahead or cache.in_flight_count >= sufficient_count
+                absent = self.get_fetchable_mask(chunk_id)
+                mask = take_blocks(get_prefix(mask, absent), cache.get_max_prefetch_count(False, is_ahead))
+                if not (
+                    mask := self.prefetch_blocks(
+                        chunk_id, mask, source, plan.prediction.credit_per_access > 0
+                    )
+                ):
+                    return
+            plan.pin_blocks(mask)
+            count -= mask.bit_count()
+
+    def prefetch_blocks(self, chunk_id: int, mask: int, source: SourceStatistics, is_widening: bool) -> int:
+        """Pin and fetch the first blocks of `mask` that the waste limit admits, and return them."""
+        if mask := take_blocks(
+            mask, self._waste_limit.admit_prefetch(chunk_id, mask.bit_count(), source, is_widening)
+        ):
+            self._cache.start_fetch(self._cache.pin_blocks(chunk_id, mask), mask, source)
+        return mask
+
+    def get_fetchable_mask(self, chunk_id: int) -> int:
+        """Return the absent blocks whose prefetch --max-fetch allows."""
+        chunk = self._cache.get_chunk(chunk_id)
+        return ~(chunk.memory.mask | chunk.disk.mask) & self._limits.get_prefetchable_mask(chunk_id)
+
+
+def get_prefix(mask: int, allowed: int) -> int:
+    """Return the blocks of `mask` before its first that is not in `allowed`."""
+    others = mask & ~allowed
+    return mask & (others & -others) - 1

@@ -1,0 +1,276 @@
+"""Follows the readers through the plans: matches reads, ends abandoned plans, and supplies next uses."""
+
+import itertools
+import math
+from collections import deque
+from typing import NamedTuple
+
+from pinch.policy.scheduler.budget import Budget
+from pinch.policy.scheduler.cache import Cache
+from pinch.policy.scheduler.entries import RetiredBlocks
+from pinch.policy.scheduler.plan import Plan, Prediction
+from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
+
+MAX_PLAN_COUNT = 32  # Besides two for each stream.
+MAX_STREAM_COUNT = 256
+MAX_IDLE_ACCESS_COUNT = 64
+PAUSE_IDLE_ACCESS_COUNT = 8
+MATCH_SLACK_BLOCKS = 128
+UNPROVEN_PLAN_BLOCKS = 64
+BATCH_BLOCKS = 16
+MAX_EXTENSION_ENTRY_COUNT = 256
+MAX_UPDATE_CHUNK_COUNT = 64
+REORDER_COUNT_PER_STREAM = 6
+BATCH_READ_COUNT = 64  # What one worker of a pool may read while the others wait.
+
+
+class NewBlocks(NamedTuple):
+    """The blocks of a read that were not among the most recently read, as masks by chunk ID."""
+
+    masks: dict[int, int]
+    uncached_masks: dict[int, int]  # They need a transfer, or would but for a prefetch.
+    uncached_count: int
+    is_absent: bool  # One of them is neither cached nor on its way.
+    is_on_disk: bool  # One of them is only in the disk tier.
+    needs_fetch: bool  # One of them needs a transfer from the network, or would but for a prefetch.
+
+
+class PlanTracker:
+    def __init__(self, budget: Budget, recent_count: int, waste_limit: WasteLimit) -> None:
+        self.cache = Cache(budget, self._find_next_uses, waste_limit)
+        self.plans: list[Plan] = []  # By priority.
+        self.statistics: dict[str, SourceStatistics] = {}
+        self.access_index = 0
+        self.stream_count = 1  # The threads that read concurrently.
+        self.streams: list[int] = []  # Most recent first.
+        self._max_object_count = budget.plan_entry_count * 2 // 3
+        self._recent_count = recent_count
+        self._guides: list[Plan] = []  # The plans that determine next uses.
+        self._exhaustive_count = 0
+        self._checked_access_index = self._paused_access_index = -1
+        self._stream_distances: deque[int] = deque([0], MAX_IDLE_ACCESS_COUNT)
+        self._recent_streams: deque[int] = deque(maxlen=MAX_IDLE_ACCESS_COUNT)
+        self._outdated_masks: dict[int, int] = {}  # The blocks whose next use has changed, by chunk ID.
+
+    def record_access(self, stream: int) -> None:
+        """Count the streams of the last reads, or those that have read between two reads of one stream."""
+        self.access_index += 1
+        streams = self.streams
+        distance = streams.index(stream) if stream in streams else None
+        if distance != 0:
+            streams.insert(0, stream if distance is None else streams.pop(distance))
+            del streams[MAX_STREAM_COUNT:]
+        if len(streams) > 1:
+            self._stream_distances.append(distance or 0)
+            self._recent_streams.append(stream)
+            # The count can rise only at the read of a stream beyond it. A decrease may be noticed late.
+            if distance is None or distance >= self.stream_count or self.access_index % 16 == 0:
+                self.stream_count = max(max(self._stream_distances) + 1, len(set(self._recent_streams)))
+
+    def is_wasteful(self, source: str, max_ratio: float, free_blocks: float) -> bool:
+        """Whether `source` has wasted over `free_blocks`, and `max_ratio` blocks for each that was read."""
+        if max_ratio == math.inf:
+            return False
+        statistics = self.statistics.get(source, SourceStatistics())
+        first_index = self.access_index - PAUSE_IDLE_ACCESS_COUNT * self.stream_count
+        pinned_count = sum(
+            plan.pinned_count
+            for plan in self.plans
+            if plan.prediction.source == source and plan.last_access_index >= first_index
+        )
+        wasted_count = statistics.prefetched_blocks - statistics.used_blocks - pinned_count
+        return wasted_count > free_blocks + max_ratio * statistics.used_blocks
+
+    def is_future_known(self) -> bool:
+        """Under a trusted plan, a block without a predicted use is not read again soon."""
+        first_index = self.access_index - PAUSE_IDLE_ACCESS_COUNT
+        return any(
+            plan.is_trusted and plan.prediction.knows_reuse and plan.last_access_index >= first_index
+            for plan in self._guides
+        )
+
+    def start_plan(self, prediction: Prediction, file_id_base: int, block_clock: int) -> Plan:
+        plan = Plan(prediction, file_id_base, self._recent_count, block_clock, self.access_index)
+        self.statistics.setdefault(prediction.source, SourceStatistics())
+        if len(self.plans) >= MAX_PLAN_COUNT + 2 * (self.stream_count - 1):
+            self.cancel_plan(
+                min(self.plans, key=lambda other: (other.prediction.is_persistent, other.last_access_index))
+            )
+        self.plans.append(plan)
+        self.plans.sort(key=lambda other: other.prediction.priority)
+        self._exhaustive_count += prediction.is_exhaustive
+        self.extend_plan(plan)
+        return plan
+
+    def cancel_plan(self, plan: Plan) -> None:
+        if not plan.is_active:
+            return
+        plan.is_active = False
+        self.plans.remove(plan)
+        self._exhaustive_count -= plan.prediction.is_exhaustive
+        self.set_eviction_guide(plan, False)
+        pinned_masks: dict[int, int] = {}
+        for chunk_id, mask in plan.iterate_pinned_blocks():
+            pinned_masks[chunk_id] = pinned_masks.get(chunk_id, 0) | mask
+        chunks = self.cache.chunks
+        unread_count = sum((chunks[key].unread & mask).bit_count() for key, mask in pinned_masks.items())
+        if (score := plan.get_score(unread_count)) is not None:
+            statistics = self.statistics[plan.prediction.source]
+            statistics.accuracy += (score - statistics.accuracy) / 4
+        self.unpin_window(plan)
+
+    def find_plans(self, masks: dict[int, int]) -> list[Plan]:
+        """Return the plans that name a block of `masks`, by priority."""
+        found: list[Plan] = []
+        for chunk_id, mask in masks.items():
+            plans = [
+                plan
+                for plan in self.plans
+                if chunk_id in plan.chunk_entries and plan.names_blocks(chunk_id, mask)
+            ]
+            found = [plan for plan in self.plans if plan in found or plan in plans] if found else plans
+        return found
+
+    def match_plan(self, plan: Plan, blocks: NewBlocks, time: float) -> tuple[int, int, int] | None:
+        """Retire the entries that a read confirms or passes. Return the counts for `Plan.record_outcome`."""
+        prediction, get_uncached_mask = plan.prediction, self.cache.get_uncached_mask
+        stream_count = self.stream_count if prediction.stream is None else 1
+        is_pooled = stream_count > 1 and prediction.knows_reuse and prediction.is_exhaustive
+        skips_hits = prediction.may_omit_hits and not is_pooled
+        # A later entry of a cached block is no evidence that the reader has passed an uncached one.
+        if skips_hits and not (
+            blocks.uncached_count or plan.precedes_uncached_entry(blocks.masks, get_uncached_mask)
+        ):
+            return None
+        slack = plan.end if is_pooled and plan.is_trusted else MATCH_SLACK_BLOCKS
+        if not (confirmed := plan.match_blocks(blocks.masks, time, slack)):
+            return None
+        plan.match_interval = self.access_index - plan.last_access_index
+        plan.last_access_index = self.access_index
+        plan.is_paused = plan.is_window_full = plan.is_buffered = False
+        used_count = cached_balance = wasted_count = 0
+        plan.has_pinned_read = True
+        for chunk_id, mask, pinned in confirmed:
+            used = mask & blocks.uncached_masks[chunk_id]
+            used_count += used.bit_count()
+            cached_balance += (mask ^ used).bit_count()
+            plan.has_pinned_read &= not used & ~pinned
+        plan.has_explained_read = used_count == blocks.uncached_count
+        reorder_count = 0
+        if stream_count > 1:
+            reorder_count = (BATCH_READ_COUNT if is_pooled else REORDER_COUNT_PER_STREAM) * stream_count
+            # An entry that has waited while the whole memory tier was read is not worth its slot.
+            reorder_count = min(reorder_count, int(self.cache.slot_count / plan.mean_match_blocks))
+        expired = plan.expire_entries(reorder_count)
+        for chunk_id, mask, _ in expired:
+            wasted = mask & get_uncached_mask(chunk_id)
+            wasted_count += wasted.bit_count()
+            cached_balance -= (mask ^ wasted).bit_count()
+        if prediction.may_omit_hits and used_count and not wasted_count:
+            expired += plan.skip_cached_entries(get_uncached_mask, MATCH_SLACK_BLOCKS) if skips_hits else []
+            cached_balance = max(cached_balance, 0)
+        self._release_entries(plan, confirmed + expired)
+        if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
+            self.extend_plan(plan)
+        return used_count, wasted_count, cached_balance
+
+    def extend_plan(self, plan: Plan) -> bool:
+        """Buffer the plan's next entries, and return whether it has enough."""
+        if plan.is_exhausted:
+            return True
+        length = min(int(plan.credit), self.cache.slot_count) + 3 * MATCH_SLACK_BLOCKS
+        if not (plan.credit or plan.confirmed_count):
+            length = UNPROVEN_PLAN_BLOCKS  # Entries can cost manifest pages.
+        elif plan.prediction.is_exhaustive:
+            if plan.object_count * self._exhaustive_count < self._max_object_count:
+                # A plan that continues another may be replaced as soon, so its own progress pays for it.
+                paid_count = min(16 * plan.confirmed_count, self.cache.capacity + 16 * plan.head)
+                # Reuse beyond 8 times the capacity saves too little to plan for.
+                length = max(length, min(paid_count, 8 * self.cache.capacity))
+        elif len(self.plans) > MAX_PLAN_COUNT:
+            length = min(length, max(plan.frontier - plan.head, 0) + MATCH_SLACK_BLOCKS)
+        if plan.head + length - plan.end >= BATCH_BLOCKS:
+            added = plan.extend(plan.head + length, MAX_EXTENSION_ENTRY_COUNT)
+            for chunk_id, mask in added if plan.guides_eviction else ():
+                self.mark_outdated(chunk_id, mask & ~self.cache.get_chunk(chunk_id).planned)
+        return plan.is_exhausted or plan.head + length - plan.end < BATCH_BLOCKS
+
+    def set_eviction_guide(self, plan: Plan, guides_eviction: bool) -> None:
+        if plan.guides_eviction != guides_eviction:
+            plan.guides_eviction = guides_eviction
+            self._guides = [other for other in self.plans if other.guides_eviction]
+            for chunk_id in plan.chunk_entries.keys() & self.cache.chunks.keys():
+                self.mark_outdated(chunk_id, plan.get_pending_mask(chunk_id))
+
+    def mark_outdated(self, chunk_id: int, mask: int) -> None:
+        chunk = self.cache.get_chunk(chunk_id)
+        if mask := mask & (chunk.memory.mask & ~chunk.pinned | chunk.disk.mask):
+            self._outdated_masks[chunk_id] = self._outdated_masks.get(chunk_id, 0) | mask
+
+    def update_next_uses(self) -> None:
+        """A plan can name a million blocks, so each step moves only some in the eviction order."""
+        if self._outdated_masks:
+            for chunk_id in list(itertools.islice(self._outdated_masks, MAX_UPDATE_CHUNK_COUNT)):
+                self.cache.update_next_uses(chunk_id, self._outdated_masks.pop(chunk_id))
+
+    def cancel_idle_plans(self) -> None:
+        if self.access_index < self._checked_access_index + PAUSE_IDLE_ACCESS_COUNT:
+            return
+        self._checked_access_index = self.access_index
+        last_index = self.access_index - MAX_IDLE_ACCESS_COUNT
+        for plan in [plan for plan in self.plans if plan.last_access_index < last_index]:
+            prediction = plan.prediction
+            idle_limit = max(MAX_IDLE_ACCESS_COUNT, 3 * self._get_idle_limit(plan))
+            idle_limit *= 4 if prediction.is_exhaustive or prediction.stream is not None else 1
+            if self.access_index - plan.last_access_index > idle_limit and not prediction.is_persistent:
+                self.cancel_plan(plan)
+
+    def pause_idle_plans(self, access_index: int) -> None:
+        """Unpin the windows of the plans that the readers had left by `access_index`."""
+        if access_index <= self._paused_access_index:
+            return
+        self._paused_access_index = access_index
+        last_index = access_index - PAUSE_IDLE_ACCESS_COUNT
+        for plan in [
+            plan for plan in self.plans if plan.last_access_index < last_index and not plan.is_paused
+        ]:
+            if access_index - plan.last_access_index > self._get_idle_limit(plan):
+                plan.is_paused = plan.pinned_count > 0 or not plan.prediction.is_exhaustive
+                self.unpin_window(plan)
+
+    def unpin_window(self, plan: Plan) -> None:
+        plan.is_window_full = False
+        for chunk_id, mask in plan.unpin_entries():
+            self.cache.unpin_blocks(chunk_id, mask)
+
+    def unpin_windows(self) -> None:
+        for plan in self.plans:
+            self.unpin_window(plan)
+
+    def _release_entries(self, plan: Plan, retired: list[RetiredBlocks]) -> None:
+        for chunk_id, mask, pinned in retired:
+            if pinned:
+                self.cache.unpin_blocks(chunk_id, pinned)
+            if mask != pinned and plan.guides_eviction:
+                self.mark_outdated(chunk_id, mask ^ pinned)
+
+    def _get_idle_limit(self, plan: Plan) -> int:
+        """Return the accesses without a match after which the reader has probably left `plan`."""
+        # Most threads of a large pool are idle, so only a plan's own pace shows that it takes turns.
+        return PAUSE_IDLE_ACCESS_COUNT * min(
+            self.stream_count, max(plan.match_interval, PAUSE_IDLE_ACCESS_COUNT)
+        )
+
+    def _find_next_uses(self, chunk_id: int, mask: int) -> list[tuple[int, int]]:
+        candidates = []
+        for plan in self._guides:
+            for position, part in plan.find_positions(chunk_id, mask):
+                candidates.append((plan.origin + position, part))
+        if len(self._guides) == 1:
+            return candidates
+        uses = []
+        for next_use, part in sorted(candidates):
+            if part := part & mask:
+                uses.append((next_use, part))
+                mask ^= part
+        return uses
