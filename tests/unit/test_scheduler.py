@@ -12,6 +12,7 @@ from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES, divide_budget
 from pinch.policy.scheduler.instructions import Fetch, Reply, Spill
+from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.simulator.baselines import LruSimulation, count_belady_misses, get_read_keys
 from pinch.policy.simulator.link import PROFILES
@@ -267,3 +268,17 @@ def test_prefetch_from_a_slow_disk_tier_drops_no_block():
         complete_instructions(scheduler, completes_spills=False)
     assert scheduler.cache.get_resident_slots(keys[:1])
     assert scheduler.cache.find_absent_key(keys) is None
+
+
+def test_next_ranges_follow_each_stream_in_the_plan():
+    scheduler, file = Scheduler(divide_budget(64 * MIB, 64 * MIB)), MANIFEST.find_file(b"data")
+    ranges = [(file.ordinal, index * MIB + offset, 100) for index in range(2000) for offset in (7, 500)]
+    plan = scheduler.start_plan(Prediction("hint", 0, ((file, *item[1:]) for item in ranges), 64), 0)
+    for index in range(0, 1000, 2):
+        stream = index // 2 % 2
+        scheduler.match_plan(plan, scheduler.record_read(stream, get_block_keys(*ranges[index])), 0)
+        complete_instructions(scheduler)
+        assert scheduler.list_next_ranges(stream, 5) == ranges[index : index + 5]
+    assert scheduler.list_next_ranges(0, 5) == ranges[996:1001]
+    scheduler.record_read(0, get_block_keys(file.ordinal, 5000 * MIB, 1))
+    assert not scheduler.list_next_ranges(0, 5)

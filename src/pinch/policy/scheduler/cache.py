@@ -174,7 +174,9 @@ class Cache:
 
     def record_read(self, chunk: ChunkState, mask: int) -> None:
         chunk.preloaded &= ~mask
-        absent = mask & ~(chunk.memory.mask | chunk.disk.mask)
+        missing = mask & ~chunk.memory.mask
+        on_disk = missing & chunk.disk.mask
+        absent = missing ^ on_disk
         if self._refetches.avoidable_count or self._refetches.displaced.block_count:
             self._refetches.record_read(chunk.id, mask & (absent | chunk.unread) & ~chunk.refetched)
         chunk.refetched &= ~mask
@@ -183,11 +185,13 @@ class Cache:
                 source.used_blocks += count
             self._waste_limit.record_use(chunk.id, unread)
         if (mask := mask ^ unread) and chunk.id not in self.retained_chunk_ids:
-            if missed := mask & ~chunk.memory.mask:
-                ghosts = self.evictable.record_miss(chunk.id, missed)
-                mask &= ~absent | ghosts | self._disk_evictable.record_miss(chunk.id, missed)
+            if missing:
+                ghosts = self.evictable.record_miss(chunk.id, missing)
+                mask &= ~absent | ghosts | self._disk_evictable.record_miss(chunk.id, missing)
             self.frequent_count += (mask & ~chunk.frequent).bit_count()
             chunk.frequent |= mask
+        if on_disk:  # A reader may copy them from the page cache, with no demand.
+            self.update_next_uses(chunk.id, on_disk)
 
     def update_next_uses(self, chunk_id: int, mask: int) -> None:
         chunk = self.get_chunk(chunk_id)

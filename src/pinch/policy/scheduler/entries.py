@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+from array import array
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -18,7 +19,9 @@ from pinch.policy.scheduler.masks import (
 
 MAX_EMPTY_EXTENT_COUNT = 256
 MAX_RETIRED_ENTRY_COUNT = 256
+RANGES_PER_OBJECT = 6  # They take as much memory as one entry.
 
+ByteRange = tuple[int, int, int]  # file ID, offset, length
 RetiredBlocks = tuple[int, int, int]  # chunk ID, mask, mask of those that were pinned
 
 
@@ -47,16 +50,20 @@ class EntrySequence:
         self._entries: list[Entry] = []
         self._head_index = self._frontier_index = 0  # In `_entries`.
         self._unbuffered_keys = range(0)
+        self._ranges = array("q")  # The three fields of each extent that was read from `extents`.
+        self._range_positions = array("q")  # The value of `end` before each.
         self._recent = RecentBlocks(recent_count)
         self._reach = 0  # The farthest position that was pinned or read.
 
     @property
     def object_count(self) -> int:
         """The entries and lists of entries, which determine the sequence's memory."""
-        return len(self._entries) + len(self.chunk_entries)
+        return len(self._entries) + len(self.chunk_entries) + len(self._range_positions) // RANGES_PER_OBJECT
 
     def extend(self, end: int, max_entry_count: int) -> list[Blocks]:
         """Buffer the entries that start before position `end`, and return their blocks."""
+        if (count := bisect.bisect(self._range_positions, self.head) - MAX_RETIRED_ENTRY_COUNT) > 0:
+            del self._range_positions[:count], self._ranges[: 3 * count]
         added: list[Blocks] = []
         recent, empty_count = self._recent, 0
         start, stop = self._unbuffered_keys.start, self._unbuffered_keys.stop
@@ -124,6 +131,12 @@ class EntrySequence:
             if len(keys) >= count:
                 break
         return keys[:count]
+
+    def list_ranges(self, position: int, max_count: int) -> list[ByteRange]:
+        """Return the predicted extents from the one that added the block at `position`."""
+        start = 3 * max(bisect.bisect(self._range_positions, position) - 1, 0)
+        fields = iter(self._ranges[start : start + 3 * max_count])
+        return list(zip(fields, fields, fields, strict=True))
 
     def peek_blocks(self) -> Blocks | None:
         """Return the next blocks to prefetch."""
@@ -211,7 +224,10 @@ class EntrySequence:
         start, stop = max(offset, 0), min(offset + length, file.entry.size)
         if start >= stop or file.is_inline:
             return range(0)
-        return get_block_keys(self._file_id_base + file.ordinal, start, stop - start)
+        byte_range = self._file_id_base + file.ordinal, start, stop - start
+        self._ranges.extend(byte_range)
+        self._range_positions.append(self.end)
+        return get_block_keys(*byte_range)
 
     def _append_run(self, chunk_id: int, run: int) -> None:
         count = run.bit_count()

@@ -97,6 +97,11 @@ class Plan(EntrySequence):
         return self.confirmed_count / self._match_count
 
     @property
+    def matched_position(self) -> int:
+        """The first position of its last match."""
+        return self._matched_positions[-1]
+
+    @property
     def lead_count(self) -> int:
         """The pinned entries ahead of the foremost reader. Those behind it wait for slower threads."""
         return max(min(self.pinned_count, self.frontier - self._lead_position), 0)

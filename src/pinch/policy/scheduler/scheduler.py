@@ -51,7 +51,7 @@ class Scheduler:
         self.cancel_plan, self.is_wasteful = tracker.cancel_plan, tracker.is_wasteful
         self.request_blocks, self.release_request = self._demands.add_request, self._demands.release_request
         self.retain_chunk, self.release_chunk = self._retentions.retain_chunk, self._retentions.release_chunk
-        self.truncate_disk = self.cache.truncate_disk
+        self.truncate_disk, self.list_next_ranges = self.cache.truncate_disk, tracker.list_next_ranges
 
     @property
     def access_index(self) -> int:

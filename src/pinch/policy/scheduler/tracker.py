@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.cache import Cache
-from pinch.policy.scheduler.entries import RetiredBlocks
+from pinch.policy.scheduler.entries import ByteRange, RetiredBlocks
 from pinch.policy.scheduler.plan import Plan, Prediction
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
@@ -50,16 +50,19 @@ class PlanTracker:
         self._checked_access_index = self._paused_access_index = -1
         self._stream_distances: deque[int] = deque([0], MAX_IDLE_ACCESS_COUNT)
         self._recent_streams: deque[int] = deque(maxlen=MAX_IDLE_ACCESS_COUNT)
+        self._matches: dict[int, tuple[Plan, int]] = {}  # Of each stream's last read: plan and position.
         self._outdated_masks: dict[int, int] = {}  # The blocks whose next use has changed, by chunk ID.
 
     def record_access(self, stream: int) -> None:
         """Count the streams of the last reads, or those that have read between two reads of one stream."""
         self.access_index += 1
+        self._matches.pop(stream, None)
         streams = self.streams
         distance = streams.index(stream) if stream in streams else None
         if distance != 0:
             streams.insert(0, stream if distance is None else streams.pop(distance))
-            del streams[MAX_STREAM_COUNT:]
+            if len(streams) > MAX_STREAM_COUNT:
+                self._matches.pop(streams.pop(), None)
         if len(streams) > 1:
             self._stream_distances.append(distance or 0)
             self._recent_streams.append(stream)
@@ -107,6 +110,7 @@ class PlanTracker:
             return
         plan.is_active = False
         self.plans.remove(plan)
+        self._matches = {stream: match for stream, match in self._matches.items() if match[0] is not plan}
         self._exhaustive_count -= plan.prediction.is_exhaustive
         self.set_eviction_guide(plan, False)
         pinned_masks: dict[int, int] = {}
@@ -145,6 +149,7 @@ class PlanTracker:
         slack = plan.end if is_pooled and plan.is_trusted else MATCH_SLACK_BLOCKS
         if not (confirmed := plan.match_blocks(blocks.masks, time, slack)):
             return None
+        self._matches.setdefault(self.streams[0], (plan, plan.matched_position))
         plan.match_interval = self.access_index - plan.last_access_index
         plan.last_access_index = self.access_index
         plan.is_paused = plan.is_window_full = plan.is_buffered = False
@@ -173,6 +178,11 @@ class PlanTracker:
         if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
             self.extend_plan(plan)
         return used_count, wasted_count, cached_balance
+
+    def list_next_ranges(self, stream: int, max_count: int) -> list[ByteRange]:
+        """Return the extents of the first plan that matched the stream's last read, from that read's on."""
+        match = self._matches.get(stream)
+        return [] if match is None else match[0].list_ranges(match[1], max_count)
 
     def extend_plan(self, plan: Plan) -> bool:
         """Buffer the plan's next entries, and return whether it has enough."""
