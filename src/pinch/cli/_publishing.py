@@ -16,6 +16,7 @@ from pinch.common.config import load_client_config
 from pinch.common.system.interruption import interrupt_on_sigterm
 from pinch.common.system.notices import print_notice
 from pinch.model.names import format_size
+from pinch.model.protocol import MAX_MESSAGE_CHARACTERS
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.publish import PublishOptions, PublishResult, publish_source
 from pinch.tools.publisher.source import Source
@@ -31,6 +32,19 @@ verify_base_option = click.option(
 )
 overwrite_option = click.option(
     "--overwrite", is_flag=True, help="Replace the latest version's files that have other content."
+)
+
+
+def check_message(context: click.Context, parameter: click.Parameter, text: str) -> str:
+    if len(text) > MAX_MESSAGE_CHARACTERS or not text.replace("\n", "").isprintable():
+        raise click.BadParameter(
+            f"expected up to {MAX_MESSAGE_CHARACTERS} printable characters and line breaks"
+        )
+    return text
+
+
+message_option = click.option(
+    "-m", "--message", default="", callback=check_message, help="Describe the version, for `pinch versions`."
 )
 
 

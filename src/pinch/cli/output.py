@@ -4,9 +4,9 @@ import os
 
 import click
 
-from pinch.common.errors import NotFoundError, UsageError
+from pinch.common.errors import UsageError
 from pinch.common.system.notices import print_notice
-from pinch.model.names import parse_reference
+from pinch.model.names import is_immutable_version, parse_reference
 from pinch.worker.outputs.acceptance import adopt_output
 from pinch.worker.outputs.state import format_paths
 
@@ -44,14 +44,12 @@ def adopt_command(directory: str, references: tuple[str, ...]) -> None:
 
 def fetch_manifest_digest(reference: str) -> tuple[str, str]:
     """Return the version's label and its digest."""
-    from pinch.tools.cluster.administration import call_cluster, fetch_versions
+    from pinch.tools.cluster.administration import call_cluster, resolve_version
 
-    name, number = parse_reference(reference)
-    if not (number and number.isdecimal()):
+    name, version_text = parse_reference(reference)
+    if not is_immutable_version(version_text):
         raise UsageError(
             f"invalid --with {reference}: write {name}@NUMBER, with the version that the runs have read"
         )
-    for version in call_cluster(lambda metadata: fetch_versions(metadata, name)):
-        if version.number == int(number):
-            return version.label, version.manifest_digest
-    raise NotFoundError(f"{reference} does not exist: `pinch versions {name}` lists the versions")
+    version = call_cluster(lambda metadata: resolve_version(metadata, reference))
+    return version.label, version.manifest_digest

@@ -13,7 +13,13 @@ from pinch.cli._datasets import (
     processes_option,
     timeout_option,
 )
-from pinch.cli._publishing import into_option, overwrite_option, publish_and_print, verify_base_option
+from pinch.cli._publishing import (
+    into_option,
+    message_option,
+    overwrite_option,
+    publish_and_print,
+    verify_base_option,
+)
 from pinch.cli._removed_options import create_removed_option
 from pinch.cli._urls import URL_PATTERN
 from pinch.common.config import load_client_config
@@ -85,6 +91,7 @@ def parse_sha256(context: click.Context, parameter: click.Parameter, text: str |
 )
 @verify_base_option
 @overwrite_option
+@message_option
 @exclude_option
 @click.option(
     "--files-from",
@@ -118,6 +125,7 @@ def command(
     remove_damaged: bool,
     verify_base: bool,
     overwrite: bool,
+    message: str,
     exclude: tuple[str, ...],
     files_from: str | None,
     sha256: str | None,
@@ -168,6 +176,7 @@ def command(
         raise UsageError("invalid SOURCE: the path is empty")
     options = PublishOptions(
         derivation,
+        message=message,
         allows_removal=allow_removal,
         removes_damaged=remove_damaged,
         verifies_base=verify_base,

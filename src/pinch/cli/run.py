@@ -38,6 +38,10 @@ from pinch.worker.run.spare_agent import load_config_once
     multiple=True,
     help="Also mount this dataset, read-only, at {data:NAME}, under the same budget. Repeatable.",
 )
+@click.option("--study", metavar="NAME", help="Store {results} in this study, until `pinch study commit`.")
+@click.option(
+    "--task", "task_name", metavar="PATH", help="The task's name, which is its directory in the study."
+)
 @click.option(
     "--cache-budget",
     metavar="SIZE",
@@ -102,6 +106,8 @@ def command(
     reference: str,
     analysis: tuple[str, ...],
     other_references: tuple[str, ...],
+    study: str | None,
+    task_name: str | None,
     cache_budget: str | None,
     max_fetch: str | None,
     stall_timeout: float,
@@ -124,6 +130,7 @@ def command(
     may be incomplete, or 75 if the run was refused.
     """
     started_at, run_id = time.time() - time.process_time(), create_run_id()  # It includes the imports.
+    task = None
     try:
         options = RunOptions(
             reference,
@@ -139,6 +146,10 @@ def command(
             allows_setuid=allow_setuid,
         )
         plan = create_plan(options)
+        if study is not None or task_name is not None:
+            from pinch.tools.studies.task import TaskLauncher
+
+            task = TaskLauncher(study, task_name, options, run_id)
         resolve_max_fetch(max_fetch, 0, 0)
         if math.isnan(stall_timeout):
             raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
@@ -158,11 +169,15 @@ def command(
         report_path = (
             f"/proc/self/fd/{report_file.fileno()}" if report_file else None
         )  # `name` can be an int.
-        report, is_ended_by_terminal = launch_run(plan, settings, run_id, started_at, report_path)
+        report, is_ended_by_terminal = launch_run(plan, settings, run_id, started_at, report_path, task)
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
+        if task:
+            task.end_attempt(report, started_at)
         write_report(record_run(report, analysis, started_at, run_id), report_file)
         raise
+    if task:
+        task.end_attempt(report, started_at)
     with contextlib.suppress(OSError):  # Standard error is closed or full.
         click.echo(report.format_summary(), err=True)
     if report.status == "unavailable":

@@ -6,7 +6,10 @@ import click
 import msgspec
 
 from pinch.cli._output import print_json, print_table
+from pinch.common.errors import UsageError
+from pinch.common.system.notices import print_notice
 from pinch.model.names import format_size
+from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, ActiveRun
 from pinch.model.timeline import decode_timeline
 from pinch.worker.reports.advice import create_advice
 from pinch.worker.reports.formatting import (
@@ -27,12 +30,20 @@ MAX_COMMAND_WIDTH = 60
 @click.option(
     "-n", "--count", metavar="N", type=click.IntRange(1), default=20, show_default=True, help="Runs to list."
 )
+@click.option(
+    "--active", is_flag=True, help="List the whole cluster's running jobs, on the datasets that you may read."
+)
 @click.option("--json", "as_json", is_flag=True, help="Print reports as JSON, without their timelines.")
-def command(selector: str | None, count: int, as_json: bool) -> None:
+def command(selector: str | None, count: int, active: bool, as_json: bool) -> None:
     """List your last runs, or show one with the digest to cite.
 
     RUN is the start of an ID from the list, or a file from `pinch run --report`.
     """
+    if active:
+        if selector is not None:
+            raise UsageError("--active lists the cluster's runs, and takes no RUN")
+        print_active_runs(as_json)
+        return
     if selector is not None:
         run = find_run(selector)
         if as_json:
@@ -46,6 +57,22 @@ def command(selector: str | None, count: int, as_json: bool) -> None:
     else:
         headings = ("RUN", "STARTED", "VERSION", "STATUS", "TIME", "STALLED", "FETCHED", "COMMAND")
         print_table(headings, map(create_row, runs))
+
+
+def print_active_runs(as_json: bool) -> None:
+    from pinch.common.transport.client import decode_message
+    from pinch.tools.cluster.administration import call_cluster
+
+    body = call_cluster(lambda metadata: metadata.send_request("GET", "/v1/runs"))
+    registered = sorted(decode_message(body, list[ActiveRun]), key=lambda run: run.started_at)
+    runs = [run for run in registered if run.silent_seconds <= 2 * RENEWAL_INTERVAL_SECONDS]
+    if as_json:
+        print_json(runs)
+    else:
+        rows = ((run.run_id, format_time(run.started_at), run.version, run.user or "-") for run in runs)
+        print_table(("REGISTRATION", "STARTED", "VERSION", "USER"), rows)
+    if silent_count := len(registered) - len(runs):
+        print_notice(f"{silent_count} more are registered but silent: they are suspended, or were killed")
 
 
 def remove_timeline(run: RecordedRun) -> dict[str, object]:

@@ -14,12 +14,16 @@ from pinch.cli._datasets import (
     refuse_empty_path,
     timeout_option,
 )
-from pinch.cli._publishing import publish_and_print, verify_base_option
+from pinch.cli._publishing import message_option, publish_and_print, verify_base_option
+from pinch.common.config import load_client_config
 from pinch.common.errors import UsageError
+from pinch.common.transport.tokens import read_token_subject
+from pinch.model.protocol import Provenance
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.publisher.derivation import parse_version_path
 from pinch.tools.publisher.publish import PublishOptions
-from pinch.tools.saving.preparation import OutsideChangesError, check_source, create_provenance, prepare_save
+from pinch.tools.saving.preparation import OutsideChangesError, check_source, prepare_save
+from pinch.tools.saving.provenance import describe_writer
 from pinch.tools.saving.run_directory import open_run_directory
 from pinch.tools.saving.selection import escape_path
 from pinch.tools.saving.source import RecordedSource
@@ -72,6 +76,7 @@ def describe_choice(error: OutsideChangesError, suggest: Callable[[list[str]], s
 @click.option("--overwrite", "overwrites", is_flag=True, hidden=True)
 @click.option("--from", "source_directory", hidden=True)
 @verify_base_option
+@message_option
 @exclude_option
 @processes_option
 @timeout_option
@@ -85,6 +90,7 @@ def command(
     overwrites: bool,
     source_directory: str | None,
     verify_base: bool,
+    message: str,
     exclude: tuple[str, ...],
     processes: int | None,
     timeout: float,
@@ -138,11 +144,13 @@ def command(
             raise UsageError(
                 f"{reason}{MISSING_PATH_PROBLEM}. The run has changed nothing that is not excluded"
             )
+        writer = describe_writer(directory, read_token_subject(load_client_config().token))
         options = PublishOptions(
-            provenance=create_provenance(directory),
+            provenance=Provenance(writer.inputs, writer.command),
+            message=message,
             verifies_base=verify_base,
             process_count=processes,
             timeout_seconds=timeout,
-            create_writer=partial(SaveWriter, plan),
+            create_writer=partial(SaveWriter, plan, writer),
         )
         publish_and_print(source, name, options, as_json)

@@ -14,7 +14,7 @@ from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.files import report_file_errors, write_private_file
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.revocations import RevocationRequest, RevocationResult, TokenStatus
-from pinch.model.messages import Role, TokenRequest
+from pinch.model.messages import DatasetRole, GrantPattern, Role, TokenRequest, get_highest_role
 from pinch.tools.cluster.administration import call_cluster, create_token, parse_dataset_name
 from pinch.tools.cluster.provisioning import load_credentials
 
@@ -27,6 +27,7 @@ class TokenSummary(msgspec.Struct, frozen=True):
     state: str
     issued_at: int
     expires_at: int | None
+    grants: dict[str, DatasetRole]
 
     @classmethod
     def from_status(cls, status: TokenStatus) -> "TokenSummary":
@@ -41,7 +42,28 @@ class TokenSummary(msgspec.Struct, frozen=True):
             state,
             claims.issued_at,
             claims.expires_at,
+            claims.grants or {},
         )
+
+    def format_datasets(self) -> str:
+        grants = [f"{role}:{pattern}" for pattern, role in self.grants.items()]
+        return ",".join(grants or self.datasets or ["*"]) if self.role in ("read", "publish") else ""
+
+
+def parse_grants(texts: tuple[str, ...]) -> dict[str, DatasetRole]:
+    grants: dict[str, DatasetRole] = {}
+    for text in texts:
+        role, _, pattern = text.partition(":")
+        try:
+            [(pattern, parsed_role)] = msgspec.convert(
+                {pattern: role}, dict[GrantPattern, DatasetRole]
+            ).items()
+        except msgspec.ValidationError:
+            raise UsageError(
+                f"invalid --grant {text!r}: expected read: or publish:, then a dataset's name or PREFIX*"
+            ) from None
+        grants[pattern] = "publish" if grants.get(pattern) == "publish" else parsed_role
+    return grants
 
 
 @click.group()
@@ -50,7 +72,15 @@ def command() -> None:
 
 
 @command.command("create")
-@click.option("--role", type=click.Choice(get_args(Role)), required=True, help="`publish` includes `read`.")
+@click.option(
+    "--grant",
+    "grant_texts",
+    multiple=True,
+    metavar="ROLE:NAME",
+    help="Grant `read` or `publish` on a dataset, or on all that start with PREFIX if NAME is PREFIX*. "
+    "Repeatable. It replaces --role and --dataset.",
+)
+@click.option("--role", type=click.Choice(get_args(Role)), help="`publish` includes `read`.")
 @click.option(
     "--dataset", "dataset_names", multiple=True, metavar="NAME", help="A dataset to grant; repeatable."
 )
@@ -72,7 +102,8 @@ def command() -> None:
     help="Authenticate with this directory's credentials.json, if no administrator's token is left.",
 )
 def issue_token(
-    role: Role,
+    grant_texts: tuple[str, ...],
+    role: Role | None,
     dataset_names: tuple[str, ...],
     all_datasets: bool,
     user: str,
@@ -81,6 +112,11 @@ def issue_token(
     cluster_directory: Path | None,
 ) -> None:
     """Create a token."""
+    grants = parse_grants(grant_texts)
+    if grants and (role or dataset_names or all_datasets):
+        raise UsageError("--grant states the roles and datasets: remove --role, --dataset and --all-datasets")
+    if not (grants or role):
+        raise UsageError("expected --grant or --role")
     if role in ("read", "publish") and bool(dataset_names) == all_datasets:
         raise UsageError(f"the role {role!r} needs either --dataset or --all-datasets")
     if output is not None and (output.exists() or not output.parent.is_dir()):
@@ -90,9 +126,8 @@ def issue_token(
         if cluster_directory
         else load_client_config()
     )
-    request = TokenRequest(
-        role, list(map(parse_dataset_name, dataset_names)) or None, user, days * 86400 or None
-    )
+    names = [] if grants else list(map(parse_dataset_name, dataset_names)) or None
+    request = TokenRequest(role or get_highest_role(grants), names, user, days * 86400 or None, grants)
     token = call_cluster(lambda metadata: create_token(metadata, request), config)
     if output is None:
         click.echo(token)
@@ -128,7 +163,7 @@ def list_tokens(user: str | None, show_all: bool, as_json: bool) -> None:
                 token.state,
                 format_date(token.issued_at),
                 format_date(token.expires_at) if token.expires_at else "never",
-                ",".join(token.datasets or ["*"]) if token.role in ("read", "publish") else "",
+                token.format_datasets(),
             )
             for token in tokens
         ),

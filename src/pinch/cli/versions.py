@@ -17,6 +17,7 @@ from pinch.tools.cluster.administration import (
     fetch_versions,
     parse_dataset_name,
 )
+from pinch.worker.reports.formatting import escape_unprintable
 
 
 async def fetch_tagged_versions(
@@ -61,6 +62,8 @@ def command(name: str | None, as_json: bool) -> None:
                     "file_count": version.file_count,
                     "manifest_digest": version.manifest_digest,
                     "tags": tags,
+                    "author": version.author,
+                    "message": version.message,
                     "base": version.base_number and f"{version.dataset_name}@{version.base_number}",
                     "provenance": version.provenance and describe_provenance(version.provenance),
                 }
@@ -69,7 +72,7 @@ def command(name: str | None, as_json: bool) -> None:
         )
         return
     print_table(
-        ("VERSION", "PUBLISHED", "SIZE", "FILES", "MANIFEST DIGEST", "TAGS"),
+        ("VERSION", "PUBLISHED", "SIZE", "FILES", "MANIFEST DIGEST", "AUTHOR", "TAGS", "MESSAGE"),
         (
             (
                 version.label,
@@ -77,7 +80,9 @@ def command(name: str | None, as_json: bool) -> None:
                 format_size(version.size),
                 version.file_count,
                 version.manifest_digest,
-                ",".join(tags),
+                version.author or "-",
+                ",".join(tags) or "-" * bool(version.message),
+                escape_unprintable(version.message.partition("\n")[0]),
             )
             for version, tags in versions
         ),

@@ -8,8 +8,10 @@ from blake3 import blake3
 
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.manifest import PageReference
+from pinch.model.names import NAME_PATTERN
 from pinch.model.ownership import MAX_GROUP_COUNT, Address, Name, Placement
-from pinch.model.protocol import Count, Identifier, Provenance, TraceSummary, Version
+from pinch.model.protocol import MAX_MESSAGE_CHARACTERS, Count, Identifier, Provenance, TraceSummary, Version
+from pinch.model.studies import Outcome, Seal
 
 MAX_BATCH_BYTES = 2 * CHUNK_BYTES
 MAX_BATCH_CHUNK_COUNT = 512
@@ -20,6 +22,10 @@ MAX_REQUESTED_PATH_COUNT = 1_000_000  # Likewise, if a publisher asks for more.
 LEASE_POLL_SECONDS = 5  # The longest wait of one request for the lease on a dataset's next commit.
 
 Role = Literal["read", "publish", "admin", "node", "metrics"]
+DatasetRole = Literal["read", "publish"]
+GrantPattern = Annotated[
+    str, msgspec.Meta(pattern=rf"^({NAME_PATTERN}\*?|\*)\Z")
+]  # A name, or a prefix and "*".
 NodeState = Literal["live", "reconciling", "full", "unreachable", "dead", "draining", "drained"]
 DiskSpace = Literal["full", "low", "ample"]  # With "low", `Member.is_full` stays as it is.
 References = Annotated[list[ChunkReference], msgspec.Meta(max_length=MAX_REFERENCE_COUNT)]
@@ -199,6 +205,15 @@ class CommitRequest(msgspec.Struct, frozen=True):
     provenance: Provenance | None = None
     # The registration that this commit completes, and that then no longer excludes garbage collection.
     publish_id: Annotated[str, msgspec.Meta(max_length=32)] = ""
+    message: Annotated[str, msgspec.Meta(max_length=MAX_MESSAGE_CHARACTERS)] = ""
+    author: str = ""  # The replica sets it.
+    seal: Seal | None = None  # The version has that batch of the study's results.
+
+
+class AttemptEnd(msgspec.Struct, frozen=True):
+    task_name: str
+    outcome: Outcome
+    commit: CommitRequest | None = None  # Describes the results of an attempt that has succeeded.
 
 
 class CommitResult(msgspec.Struct, frozen=True):
@@ -216,11 +231,12 @@ class TagRequest(msgspec.Struct, frozen=True):
 
 
 class Collection(msgspec.Struct, frozen=True):
-    """Permits deleting, in placement.epoch only, the dataset's chunks that `versions` do not reference."""
+    """Permits deleting, in placement.epoch only, the dataset's chunks that no manifest here references."""
 
     dataset_id: Identifier
     versions: list[Version]
     placement: Placement
+    result_roots: list[PageReference] = []  # Of the study's pending results.
 
 
 class TokenRequest(msgspec.Struct, frozen=True):
@@ -228,6 +244,11 @@ class TokenRequest(msgspec.Struct, frozen=True):
     dataset_names: Annotated[list[Name], msgspec.Meta(max_length=32)] | None  # None grants every dataset.
     subject: Annotated[str, msgspec.Meta(max_length=64)]
     lifetime_seconds: Annotated[int, msgspec.Meta(ge=1, le=1 << 32)] | None
+    grants: Annotated[dict[GrantPattern, DatasetRole], msgspec.Meta(max_length=32)] = {}
+
+
+def get_highest_role(grants: dict[str, DatasetRole]) -> DatasetRole:
+    return "publish" if "publish" in grants.values() else "read"
 
 
 class TraceCursor(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

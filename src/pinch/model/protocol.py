@@ -22,6 +22,7 @@ Storage nodes, and metadata replicas for manifest pages; the token is a capabili
 Metadata replicas; the token is the user's for admission and the capability for the rest:
 
     POST /v1/runs                                       AdmissionRequest -> Admission
+    GET /v1/runs                                        -> list[ActiveRun], with the user's token
     POST /v1/runs/DATASET_ID/RUN_ID/renew               -> Renewal, every RENEWAL_INTERVAL_SECONDS
     DELETE /v1/runs/DATASET_ID/RUN_ID                   the run has ended
     GET /v1/caches                                      -> the live cache nodes' addresses, by site
@@ -43,6 +44,7 @@ RENEWAL_INTERVAL_SECONDS = 300
 PADDING_DIGEST_HEX = "0" * 64
 MAX_TRACE_SEGMENT_BYTES = 1 << 20
 MAX_COMMAND_CHARACTERS = 8192
+MAX_MESSAGE_CHARACTERS = 1000
 MAX_TRACE_MATCH_COUNT = 4
 
 Identifier = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
@@ -69,6 +71,8 @@ class Version(msgspec.Struct, frozen=True, omit_defaults=True):
     published_at: float  # Unix time.
     base_number: int | None = None  # The version that it was derived from.
     provenance: Provenance | None = None
+    author: str = ""  # The user of the token that has committed it.
+    message: str = ""
 
     @property
     def label(self) -> str:
@@ -111,7 +115,7 @@ class TraceUpload(msgspec.Struct, frozen=True):
 
 class AdmissionRequest(msgspec.Struct, frozen=True):
     dataset_name: str
-    version: str  # A number or a tag; empty for the latest.
+    version: str  # A number, a tag or a manifest digest; empty for the latest.
     run_id: Identifier  # Chosen by the worker, so that a retry registers one run.
     trace_query: TraceQuery | None
 
@@ -124,6 +128,14 @@ class Admission(msgspec.Struct, frozen=True):
     traces: list[TraceSummary]  # Best match first; among equal matches, complete traces first.
     cache_addresses: dict[str, list[str]] = {}  # HOST:PORT#FINGERPRINT of live cache nodes, by site.
     is_quiet: bool = False  # Few runs are starting, so this one may spend bytes to save round trips.
+
+
+class ActiveRun(msgspec.Struct, frozen=True):
+    run_id: str
+    version: str  # NAME@NUMBER.
+    user: str
+    started_at: float  # Unix time.
+    silent_seconds: float  # Since its admission or its last renewal.
 
 
 class Renewal(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ the revocations.
 import math
 import secrets
 import time
+from fnmatch import fnmatchcase
 from functools import lru_cache
 
 import jwt
@@ -19,7 +20,7 @@ from pinch.common.errors import REVOKED_TOKEN_MESSAGE, AuthorizationError, Unava
 from pinch.common.transport.clock import ClusterClock
 from pinch.common.transport.protocol_version import parse_authorization
 from pinch.common.transport.status import ForbiddenError
-from pinch.model.messages import Role
+from pinch.model.messages import DatasetRole, Role
 
 CAPABILITY_LIFETIME_SECONDS = 30 * 86400
 VERIFICATION_CACHE_SIZE = 8192
@@ -55,6 +56,8 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     token_expires_at: int | None = msgspec.field(name="e", default=None)
     # Restricts the role `node` to what a cache node needs.
     is_cache: bool = msgspec.field(name="c", default=False)
+    # A role for each name or "PREFIX*", beside dataset_names. `role` is then the highest of them.
+    grants: dict[str, DatasetRole] | None = msgspec.field(name="g", default=None)
 
     def is_revoked(self, revocations: Revocations) -> bool:
         get_subject_key = get_node_key if self.role == "node" else get_user_key
@@ -67,13 +70,22 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
         if role not in _GRANTED_ROLES[self.role]:
             raise ForbiddenError(f"the token has the role {self.role!r}; this operation needs {role!r}")
 
-    def grants_dataset_name(self, dataset_name: str) -> bool:
-        return self.dataset_id is None and (self.dataset_names is None or dataset_name in self.dataset_names)
+    def grants_dataset_name(self, dataset_name: str, role: Role = "read") -> bool:
+        if self.dataset_id is not None:
+            return False
+        if self.dataset_names is None or dataset_name in self.dataset_names:
+            return role in _GRANTED_ROLES[self.role]
+        return any(
+            role in _GRANTED_ROLES[granted_role] and fnmatchcase(dataset_name, pattern)
+            for pattern, granted_role in (self.grants or {}).items()
+        )
 
     def require_dataset_name(self, role: Role, dataset_name: str) -> None:
         self.require_role(role)
         if not self.grants_dataset_name(dataset_name):
             raise ForbiddenError(f"the token does not grant access to the dataset {dataset_name!r}")
+        if not self.grants_dataset_name(dataset_name, role):
+            raise ForbiddenError(f"the token may only read the dataset {dataset_name!r}")
 
     def require_dataset_id(self, role: Role, dataset_id: str) -> None:
         """Require a capability for dataset_id, or a node's or administrator's token."""
@@ -93,6 +105,11 @@ def get_user_key(subject: str) -> str:
 
 def get_node_key(subject: str) -> str:
     return f"node:{subject}"
+
+
+def read_token_subject(token: str) -> str:
+    """Return the user of a token that the cluster has accepted. The signature is not verified."""
+    return str(jwt.decode(token, options={"verify_signature": False}).get("sub", ""))
 
 
 def create_token_id() -> str:
@@ -131,6 +148,7 @@ class TokenSigner:
             holder,
             role=role,
             dataset_names=None,
+            grants=None,
             dataset_id=dataset_id,
             run_id=run_id,
             expires_at=min(expires_at, token_expires_at or expires_at),

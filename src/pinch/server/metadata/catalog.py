@@ -9,6 +9,7 @@ so that an earlier request's delayed transaction fails.
 
 import asyncio
 import functools
+import re
 import time
 import uuid
 import weakref
@@ -18,15 +19,17 @@ from typing import Any, Concatenate, Literal, NamedTuple, ParamSpec, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from pinch.common.errors import FormatError, NotFoundError, UnavailableError
+from pinch.common.errors import FormatError, NotFoundError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import Claims
 from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult, TagRequest
+from pinch.model.names import DIGEST_PREFIX_PATTERN, is_immutable_version
 from pinch.model.ownership import Placement
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Version
+from pinch.model.studies import Seal, StudyState, TaskRecord
 from pinch.server.metadata.deduplication import REQUEST_PREFIX, Outcome, RequestGuard, encode_outcome
 from pinch.server.metadata.restores import (
     NO_PLACEMENT_MESSAGE,
@@ -66,6 +69,7 @@ class DatasetRecord(msgspec.Struct, frozen=True):
     evicted_publishes: dict[str, PublishRecord] = {}
     tags: dict[str, int] = {}  # Tag -> version number.
     format_version: Literal[1] = 1
+    study: StudyState = StudyState()
 
 
 class VersionRecord(msgspec.Struct, frozen=True):
@@ -93,6 +97,12 @@ def _evict_publishes(record: DatasetRecord, publish_ids: Collection[str]) -> Dat
         publishes={key: item for key, item in record.publishes.items() if key not in selected},
         evicted_publishes=dict(list((record.evicted_publishes | selected).items())[-MAX_PUBLISH_COUNT:]),
     )
+
+
+def _commit_batch(name: str, study: StudyState, seal: Seal, number: int) -> StudyState:
+    if seal.change_count != study.change_count:
+        raise UsageError(f"another commit or a discard has changed the study {name!r}: run the command again")
+    return StudyState(study.open_batch, seal.batch, number, study.change_count + 1)
 
 
 class PublishGrant(msgspec.Struct, frozen=True):
@@ -124,15 +134,26 @@ class DatasetSnapshot(NamedTuple):
     def get_run_key(self, run_id: str) -> str:
         return f"runs/{self.record.dataset_id}/{run_id}"
 
+    def get_task_key(self, task_name: str) -> str:
+        return f"tasks/{self.record.dataset_id}/{task_name}"
+
     def find_version(self, version: str) -> VersionRecord:
         if not self.versions:
             raise NotFoundError(f"the dataset {self.name!r} does not exist or has no versions")
         if not version:
             return self.versions[max(self.versions)]
-        if self.record.tags.get(version) in self.versions:
+        if not is_immutable_version(version) and self.record.tags.get(version) in self.versions:
             return self.versions[self.record.tags[version]]
         if version.isascii() and version.isdigit() and len(version) < 19 and int(version) in self.versions:
             return self.versions[int(version)]
+        if re.fullmatch(DIGEST_PREFIX_PATTERN, version):
+            matches = [
+                item for item in self.versions.values() if item.version.manifest_digest.startswith(version)
+            ]
+            if len({item.version.root for item in matches}) > 1:
+                raise UsageError(f"several manifest digests of {self.name!r} start with {version}")
+            if matches:  # Versions with one digest have equal content.
+                return matches[0]
         raise NotFoundError(
             f"the version {self.name}@{version[:128]} does not exist; "
             f"the latest is {self.name}@{max(self.versions)}"
@@ -300,13 +321,9 @@ class Catalog:
                 raise ConflictError(f"the latest version of {name!r} is no longer {request.latest_number}")
             if (base := request.base) and base not in (item.version for item in dataset.versions.values()):
                 raise ConflictError(f"the base version {base.label} was deleted")
-            if not request.collection_epoch == dataset.record.collection_epoch < request.epoch:
-                raise ConflictError(f"garbage collection of {name!r} began after this publish registered")
-            placement_revision, placement = await self._load_placement()
-            if placement.epoch != request.epoch:
-                raise StaleEpochError(f"epoch {request.epoch} is stale; the latest is {placement.epoch}")
+            expected_revisions = await self.check_confirmation(dataset, request)
             await replicate_manifest(dataset.record.dataset_id)
-            number = max(dataset.record.next_number, get_first_version_number(placement.epoch))
+            number = max(dataset.record.next_number, get_first_version_number(request.epoch))
             version = Version(
                 name,
                 dataset.record.dataset_id,
@@ -317,19 +334,31 @@ class Catalog:
                 time.time(),
                 base.number if base else None,
                 request.provenance,
+                request.author,
+                request.message,
             )
             # The publisher may be killed or cut off before it ends its registration.
             record = _evict_publishes(dataset.record, [request.publish_id])
+            if request.seal:
+                record = replace(record, study=_commit_batch(name, record.study, request.seal, number))
             puts: dict[str, object] = {
                 dataset.key: replace(record, next_number=number + 1),
-                dataset.get_version_key(number): VersionRecord(version, placement.epoch),
+                dataset.get_version_key(number): VersionRecord(version, request.epoch),
             }
             if request.nonce:
                 puts[nonce_key] = msgspec.Raw(encode_outcome(version))
             result = CommitResult(version, is_new=True)
-            expected_revisions = {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision}
             if await self._commit(guard, expected_revisions, puts, result=result):
                 return result
+
+    async def check_confirmation(self, dataset: DatasetSnapshot, request: CommitRequest) -> dict[str, int]:
+        """Return the revisions under which the chunks that `request` has confirmed are still on 2 nodes."""
+        if not request.collection_epoch == dataset.record.collection_epoch < request.epoch:
+            raise ConflictError(f"garbage collection of {dataset.name!r} began after this publish registered")
+        placement_revision, placement = await self._load_placement()
+        if placement.epoch != request.epoch:
+            raise StaleEpochError(f"epoch {request.epoch} is stale; the latest is {placement.epoch}")
+        return {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision}
 
     @_serialize_by_dataset
     async def set_tag(
@@ -444,16 +473,27 @@ class Catalog:
                 {dataset.key: record},
                 result=placement.epoch,
             ):
-                versions = [item.version for item in dataset.versions.values()]
-                return messages.Collection(record.dataset_id, versions, placement)
+                return await self._describe_collection(dataset, placement)
 
     async def resume_collection(self, name: str, epoch: int) -> messages.Collection:
         """Describe the collection that began in `epoch`. Every later publish has changed the epoch."""
         dataset = await self.load_dataset(name)
         if (placement := await self.read_placement()).epoch != epoch:
             raise StaleEpochError(f"epoch {epoch} is stale; the latest is {placement.epoch}")
+        return await self._describe_collection(dataset, placement)
+
+    async def _describe_collection(
+        self, dataset: DatasetSnapshot, placement: Placement
+    ) -> messages.Collection:
+        """Call this after the collection has begun: a result that is recorded later has a later epoch."""
+        tasks = (await self.load_tasks(dataset)).values()
+        roots = [result.root for task in tasks if (result := task.get_pending_result(dataset.record.study))]
         versions = [item.version for item in dataset.versions.values()]
-        return messages.Collection(dataset.record.dataset_id, versions, placement)
+        return messages.Collection(dataset.record.dataset_id, versions, placement, roots)
+
+    async def load_tasks(self, dataset: DatasetSnapshot) -> dict[str, TaskRecord]:
+        records = await self._store.get_range(prefix := dataset.get_task_key(""))
+        return {record.key.removeprefix(prefix): decode_record(record, TaskRecord) for record in records}
 
     async def _load_placement(self) -> tuple[int, Placement]:
         record = await self._store.get(PLACEMENT_KEY)

@@ -5,6 +5,7 @@ from collections import defaultdict
 from functools import partial
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, decode_message
@@ -27,7 +28,7 @@ from pinch.model.messages import (
     TagRequest,
     hash_versions,
 )
-from pinch.model.names import validate_tag
+from pinch.model.names import parse_reference, validate_tag
 from pinch.model.ownership import Placement
 from pinch.server.metadata.catalog import Catalog, DatasetRecord, DatasetSnapshot, PublishGrant
 from pinch.server.metadata.commit_queue import CommitQueue
@@ -60,6 +61,7 @@ class DatasetEndpoints:
         return [
             web.get("/v1/datasets", self._list_datasets),
             web.get(f"/v1/datasets/{NAME}/versions", self._list_versions),
+            web.get(f"/v1/datasets/{NAME}/versions/{{version}}", self._get_version),
             web.post(f"/v1/datasets/{NAME}/versions", self._commit_version),
             web.delete(f"/v1/datasets/{NAME}/versions/{{number:[0-9]{{1,18}}}}", self._delete_version),
             web.get("/v1/tags", self._list_tags),
@@ -95,18 +97,18 @@ class DatasetEndpoints:
         return [item for item in await self._catalog.list_datasets() if claims.grants_dataset_name(item.name)]
 
     async def _set_tag(self, request: web.Request) -> web.Response:
-        name, tag = _authorize_dataset(request, "publish"), validate_tag(request.match_info["tag"])
+        name, tag = authorize_dataset(request, "publish"), validate_tag(request.match_info["tag"])
         message = await read_message(request, TagRequest)
         return create_response(await self._catalog.set_tag(name, tag, message, get_request_guard()))
 
     async def _delete_tag(self, request: web.Request) -> web.Response:
-        name = _authorize_dataset(request, "publish")
+        name = authorize_dataset(request, "publish")
         await self._catalog.delete_tag(name, request.match_info["tag"], get_request_guard())
         return create_response()
 
     async def _list_versions(self, request: web.Request) -> web.Response:
         """A client that has the first `count` versions, with that `digest`, gets null in their place."""
-        dataset = await self._catalog.load_dataset(_authorize_dataset(request, "read"))
+        dataset = await self._catalog.load_dataset(authorize_dataset(request, "read"))
         dataset.find_version("")
         versions = [record.version for record in dataset.versions.values()]
         count = get_integer_parameter(request, "count", 0)
@@ -114,8 +116,13 @@ class DatasetEndpoints:
             return create_response([None, *versions[count:]])
         return create_response(versions)
 
+    async def _get_version(self, request: web.Request) -> web.Response:
+        dataset = await self._catalog.load_dataset(authorize_dataset(request, "read"))
+        version = parse_reference(f"{dataset.name}@{request.match_info['version'][:300]}")[1]
+        return create_response(dataset.find_version(version).version)
+
     async def _acquire_lease(self, request: web.Request) -> web.Response:
-        is_granted = await self._queues[_authorize_dataset(request, "publish")].acquire_lease(
+        is_granted = await self._queues[authorize_dataset(request, "publish")].acquire_lease(
             request.match_info["publish_id"],
             get_integer_parameter(request, "lease_ms") / 1000,
             LEASE_POLL_SECONDS,
@@ -124,7 +131,7 @@ class DatasetEndpoints:
         return create_response(is_granted)
 
     async def _register_publish(self, request: web.Request) -> web.Response:
-        name, publish_id = _authorize_dataset(request, "publish"), request.match_info["publish_id"]
+        name, publish_id = authorize_dataset(request, "publish"), request.match_info["publish_id"]
         claims = get_claims(request)
 
         def create_registration(
@@ -154,27 +161,27 @@ class DatasetEndpoints:
         return create_registration(PublishGrant.from_record(dataset, publish_id), placement, dataset)
 
     async def _complete_publish(self, request: web.Request) -> web.Response:
-        name = _authorize_dataset(request, "publish")
+        name = authorize_dataset(request, "publish")
         self._queues[name].release_lease(request.match_info["publish_id"])
         await self._catalog.complete_publish(name, request.match_info["publish_id"], get_request_guard())
         return create_response()
 
     async def _end_publish(self, request: web.Request) -> web.Response:
-        name = _authorize_dataset(request, "publish")
+        name = authorize_dataset(request, "publish")
         self._queues[name].release_lease(request.match_info["publish_id"])
         await self._catalog.end_publish(name, request.match_info["publish_id"], get_request_guard())
         return create_response()
 
     async def _commit_version(self, request: web.Request) -> web.Response:
-        name = _authorize_dataset(request, "publish")
-        commit = await read_message(request, CommitRequest)
+        name = authorize_dataset(request, "publish")
+        commit = replace(await read_message(request, CommitRequest), author=get_claims(request).subject)
         guard = get_request_guard()
-        replicate_manifest = partial(self._replicate_manifest, commit, guard)
+        replicate_manifest = partial(self.replicate_manifest, commit, guard)
         result = await self._catalog.commit_version(name, commit, replicate_manifest, guard)
         self._queues[name].release_lease(commit.publish_id)
         return create_response(result)
 
-    async def _replicate_manifest(self, commit: CommitRequest, guard: RequestGuard, dataset_id: str) -> None:
+    async def replicate_manifest(self, commit: CommitRequest, guard: RequestGuard, dataset_id: str) -> None:
         """Return once a majority of the replicas each hold the whole manifest. The rest keep copying.
 
         The caller holds the dataset's lock. A replica that has failed is therefore asked again while another
@@ -222,7 +229,7 @@ class DatasetEndpoints:
         return create_response()
 
     async def _delete_version(self, request: web.Request) -> web.Response:
-        name = _authorize_dataset(request, "admin")
+        name = authorize_dataset(request, "admin")
         force = bool(get_integer_parameter(request, "force", 0))
         number = int(request.match_info["number"])
         await self._catalog.delete_version(
@@ -231,7 +238,7 @@ class DatasetEndpoints:
         return create_response()
 
     async def _begin_collection(self, request: web.Request) -> web.Response:
-        name = _authorize_dataset(request, "admin")
+        name = authorize_dataset(request, "admin")
         force = bool(get_integer_parameter(request, "force", 0))
 
         async def replay_result(result: bytes) -> web.Response:
@@ -241,7 +248,7 @@ class DatasetEndpoints:
         return create_response(await self._catalog.begin_collection(name, force, guard))
 
 
-def _authorize_dataset(request: web.Request, role: Role) -> str:
+def authorize_dataset(request: web.Request, role: Role) -> str:
     name = request.match_info["name"]
     get_claims(request).require_dataset_name(role, name)
     return name

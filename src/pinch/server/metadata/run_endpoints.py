@@ -47,6 +47,7 @@ class RunEndpoints:
     def get_routes(self) -> list[web.RouteDef]:
         return [
             web.post("/v1/runs", self._admit_run),
+            web.get("/v1/runs", self._list_runs),
             web.post(f"/v1/runs/{DATASET_ID}/{RUN_ID}/renew", self._renew_run),
             web.delete(f"/v1/runs/{DATASET_ID}/{RUN_ID}", self._end_run),
         ]
@@ -88,6 +89,10 @@ class RunEndpoints:
         cluster_map = self._fence.placement.cluster_map
         caches, is_quiet = self._caches.group_live_addresses(), self._rate.record_admission(time.monotonic())
         return Admission(record.version, capability, cluster_map, root_page, traces, caches, is_quiet)
+
+    async def _list_runs(self, request: web.Request) -> web.Response:
+        (claims := get_claims(request)).require_role("read")
+        return create_response(await self._registry.list_runs(claims.grants_dataset_name))
 
     async def _renew_run(self, request: web.Request) -> web.Response:
         dataset_id, run_id = _authorize_run(request)

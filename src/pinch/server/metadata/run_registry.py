@@ -8,7 +8,7 @@ import msgspec
 from pinch.common.errors import NotFoundError, UnavailableError
 from pinch.common.transport.status import ForbiddenError
 from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS, Claims
-from pinch.model.protocol import AdmissionRequest
+from pinch.model.protocol import ActiveRun, AdmissionRequest
 from pinch.server.metadata.batching import Batcher
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, RunRecord, VersionRecord, decode_record
 from pinch.server.metadata.deduplication import RequestGuard
@@ -46,7 +46,7 @@ class RunRegistry:
         check_version raises if the version cannot be served. A run that it refuses is not registered.
         """
         guard = guard or RequestGuard(self._store)
-        claims = msgspec.structs.replace(claims, dataset_names=None) if claims else None
+        claims = msgspec.structs.replace(claims, dataset_names=None, grants=None) if claims else None
         name = request.dataset_name
         is_current = name not in self._datasets
         dataset = self._datasets.get(name) or await self._catalog.load_dataset(name)
@@ -90,6 +90,19 @@ class RunRegistry:
         if (dataset := self._datasets.get(name)) is None or number not in dataset.versions:
             dataset = await self._catalog.load_dataset(name)
         return dataset.find_version(str(number))
+
+    async def list_runs(self, is_visible: Callable[[str], bool]) -> list[ActiveRun]:
+        """Return the registrations of the datasets whose names is_visible accepts."""
+        await self._catalog.require_placement()
+        names = {item.record.dataset_id: item.name for item in await self._catalog.list_datasets()}
+        runs = []
+        for record in await self._store.get_range("runs/"):
+            _, dataset_id, run_id = record.key.split("/")
+            if (name := names.get(dataset_id)) and is_visible(name):
+                run = decode_record(record, RunRecord)
+                label = f"{name}@{run.version_number}"
+                runs.append(ActiveRun(run_id, label, run.subject, run.started_at, run.get_silent_seconds()))
+        return runs
 
     async def renew_run(self, dataset_id: str, run_id: str) -> None:
         """Rewrite the run's record, since an unchanged revision marks an abandoned run."""

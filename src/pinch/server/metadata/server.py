@@ -37,6 +37,8 @@ from pinch.server.metadata.store.embedded import EmbeddedStore
 from pinch.server.metadata.store.interface import KeyValueStore
 from pinch.server.metadata.store.replicated import EtcdStore
 from pinch.server.metadata.store.settings import JoinHook, MemberSettings
+from pinch.server.metadata.studies import StudyRegistry
+from pinch.server.metadata.study_endpoints import StudyEndpoints
 from pinch.server.metadata.token_endpoints import TokenEndpoints
 from pinch.server.metadata.trace_endpoints import TraceEndpoints
 from pinch.server.metadata.trace_store import TraceStore
@@ -143,6 +145,8 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
         caches = CacheEndpoints(settings, tokens)
         deduplicator = Deduplicator(store)
+        datasets = DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses)
+        studies = StudyRegistry(store, catalog, verifier.clock.get_time, settings.tuning.task_timeout_seconds)
         routes = [
             *deduplicator.get_routes(),
             *caches.get_routes(),
@@ -152,7 +156,8 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             *trace_endpoints.get_routes(),
             *live_trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),
-            *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
+            *datasets.get_routes(),
+            *StudyEndpoints(studies, catalog, signer, datasets.replicate_manifest).get_routes(),
             *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http, caches).get_routes(),
             *ReplicationEndpoints(catalog, fence, monitor, auditor).get_routes(),
             *BackupEndpoints(store, settings.cluster_id).get_routes(),

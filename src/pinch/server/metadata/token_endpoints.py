@@ -38,7 +38,7 @@ from pinch.common.transport.tokens import (
     get_node_key,
     get_user_key,
 )
-from pinch.model.messages import TokenRequest
+from pinch.model.messages import TokenRequest, get_highest_role
 from pinch.model.ownership import Member
 from pinch.server.metadata.catalog import Catalog, decode_record
 from pinch.server.metadata.deduplication import get_request_guard
@@ -152,6 +152,10 @@ class TokenEndpoints:
             raise UsageError(f"id must have {2 * TOKEN_ID_BYTES} hexadecimal digits")
         if message.role not in ("read", "publish") and message.dataset_names is not None:
             raise UsageError(f"a token with the role {message.role!r} cannot be limited to datasets")
+        if message.grants and (
+            message.dataset_names != [] or message.role != get_highest_role(message.grants)
+        ):
+            raise UsageError("a token with grants needs empty dataset_names, and the highest of their roles")
         if message.subject in self._replica_names or not message.subject.isprintable():
             raise UsageError(f"the user {message.subject!r} is unprintable, or names a metadata replica")
         lifetime_seconds = message.lifetime_seconds
@@ -161,6 +165,7 @@ class TokenEndpoints:
             subject=message.subject,
             expires_at=lifetime_seconds and int(self._verifier.clock.get_time()) + lifetime_seconds,
             token_id=token_id,
+            grants=message.grants or None,
         )
         return create_response(await self.issue_token(claims, get_claims(request).subject))
 

@@ -29,6 +29,7 @@ class Tuning(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     revocation_interval_seconds: Positive = 10
     scrub_bytes_per_second: Positive = 16 << 20
     scrub_interval_seconds: Positive = 86400
+    task_timeout_seconds: Positive = 120
     trace_retention_bytes: Positive = 8 << 30
     trace_retention_seconds: Positive = 180 * 86400
 

@@ -17,7 +17,7 @@ from pinch.common.transport.tasks import gather_all
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import create_token_id
 from pinch.model.messages import ClusterStatus, TokenRequest
-from pinch.model.names import parse_reference
+from pinch.model.names import LATEST_TAG, parse_reference
 from pinch.model.protocol import Version
 from pinch.server.metadata.client import probe_replica
 
@@ -97,6 +97,12 @@ async def fetch_revocations(metadata: MetadataClient) -> RevocationUpdate:
 
 async def fetch_datasets(metadata: MetadataClient) -> dict[str, list[Version]]:
     return decode_message(await metadata.send_request("GET", "/v1/datasets"), dict[str, list[Version]])
+
+
+async def resolve_version(metadata: MetadataClient, reference: str, timeout_seconds: float = 30) -> Version:
+    name, version = parse_reference(reference)
+    path = f"/v1/datasets/{name}/versions/{version or LATEST_TAG}"
+    return decode_message(await metadata.send_request("GET", path, retry_seconds=timeout_seconds), Version)
 
 
 async def fetch_versions(metadata: MetadataClient, name: str) -> list[Version]:

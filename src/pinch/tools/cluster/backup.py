@@ -252,8 +252,11 @@ def _has_later_writes(survivor: Backup, backup: Backup) -> bool | None:
 def _fence_publishes(value: bytes, epoch: int) -> bytes:
     """A collection may have run since the backup, so every publish has to register and confirm again."""
     record = decode_message(value, DatasetRecord)
+    study = msgspec.structs.replace(record.study, change_count=epoch)  # No earlier seal has that value.
     return msgspec.msgpack.encode(
-        msgspec.structs.replace(record, collection_epoch=epoch - 1, publishes={}, evicted_publishes={})
+        msgspec.structs.replace(
+            record, collection_epoch=epoch - 1, publishes={}, evicted_publishes={}, study=study
+        )
     )
 
 

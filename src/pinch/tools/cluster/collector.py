@@ -114,7 +114,7 @@ async def begin_collection(metadata: MetadataClient, dataset_name: str, force: b
 async def find_live_digests(
     metadata: MetadataClient, collection: Collection, progress: _Progress | None = None
 ) -> DigestSet:
-    """Return the digests of every version's pages and chunks, or raise if any page cannot be verified."""
+    """Return the digests of every live manifest's pages and chunks, or raise if a page cannot be verified."""
     progress = progress or _Progress()
     live_digests = progress.live_digests
 
@@ -122,7 +122,7 @@ async def find_live_digests(
         live_digests.add_digests([reference.digest, *(content for _, content in iterate_chunk_items(page))])
 
     load_pages = partial(_fetch_pages, metadata, list(metadata.addresses), collection.dataset_id)
-    roots = (version.root.chunk for version in collection.versions)
+    roots = [root.chunk for root in (*(item.root for item in collection.versions), *collection.result_roots)]
     progress.marked_pages |= await walk_pages(load_pages, roots, mark_page, progress.marked_pages)
     return live_digests
 

@@ -37,9 +37,12 @@ class CommitAttempt(NamedTuple):
 
 
 class DigestCache:
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str | None) -> None:
+        """Without a name, it stores nothing."""
         self._database: sqlite3.Connection | None = None
         self._is_empty = True
+        if name is None:
+            return
         with contextlib.suppress(Exception):
             os.makedirs(directory := get_cache_directory(), 0o700, exist_ok=True)
             self._database = sqlite3.connect(

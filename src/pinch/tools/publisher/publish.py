@@ -32,6 +32,7 @@ from pinch.model.digest import ChunkReference, count_chunks
 from pinch.model.manifest import PageReference
 from pinch.model.messages import CommitRequest, CommitResult, PublishRegistration
 from pinch.model.protocol import Admission, Provenance, Version
+from pinch.model.studies import Seal
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.datasets.diff import Change, iterate_changes
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
@@ -74,6 +75,8 @@ class PublishResult(NamedTuple):
 class PublishOptions(NamedTuple):
     derivation: Derivation | None = None
     provenance: Provenance | None = None
+    message: str = ""
+    seal: Seal | None = None  # Of a study's commit, which creates a version even if only provenance changes.
     allows_removal: bool = False
     removes_damaged: bool = False  # Also remove each inherited file that has a lost chunk.
     verifies_base: bool = False  # The nodes first hash every file of the dataset.
@@ -371,7 +374,7 @@ class _Publish:
                         f"{error}; pass --allow-removal to publish without comparing with {latest.label}"
                     ) from None
                 self._changes = None
-        if self._changes == ChangeSummary():
+        if self._changes == ChangeSummary() and not self._options.seal:
             return latest
         if self._pinned_base and self._origin and latest.number > self._origin.number:
             raise UsageError(
@@ -519,6 +522,8 @@ class _Publish:
             self._base,
             self._options.provenance,
             publish_id=self._publish_id,
+            message=self._options.message,
+            seal=self._options.seal,
         )
 
     async def _commit_version(self) -> CommitResult:
@@ -557,6 +562,9 @@ class _Publish:
                 return decode_message(body, CommitResult)
             except StaleEpochError:
                 await self._uploader.refresh_placement()
+            except UsageError:
+                self._may_be_committed = False
+                raise
             except ConflictError:
                 self._may_be_committed = False
                 attempt_seconds = time.monotonic() - started_at

@@ -7,6 +7,7 @@ from pinch.common.errors import ChunkUnavailableError, NotFoundError
 from pinch.common.transport.client import FAILOVER_DELAY_SECONDS, MetadataClient, decode_message
 from pinch.model.messages import LEASE_POLL_SECONDS, hash_versions
 from pinch.model.protocol import Version
+from pinch.tools.cluster.administration import resolve_version
 
 T = TypeVar("T")
 
@@ -45,12 +46,12 @@ class VersionClient:
                     raise
 
     async def find_version(self, versions: list[Version], name: str) -> Version:
-        """`name` is a number or a tag."""
-        if name.isdigit():
-            number: int | None = int(name)
+        """`name` is a number, a tag or a manifest digest."""
+        if name.isdigit() and len(name) < 8:
+            number = int(name)
         else:
-            body = await self._metadata.send_request("GET", "/v1/tags", retry_seconds=self._timeout_seconds)
-            number = decode_message(body, dict[str, dict[str, int]]).get(self._dataset_name, {}).get(name)
+            reference = f"{self._dataset_name}@{name}"
+            number = (await resolve_version(self._metadata, reference, self._timeout_seconds)).number
         if version := next((version for version in versions if version.number == number), None):
             return version
         raise NotFoundError(f"the version {self._dataset_name}@{name} does not exist")

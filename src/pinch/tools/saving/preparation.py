@@ -2,21 +2,19 @@
 
 import contextlib
 import os
-import shlex
 import stat
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
-from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance, Version
+from pinch.model.protocol import Version
 from pinch.model.symlinks import resolve_path
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.virtual_datasets import check_virtual_datasets
 from pinch.tools.saving.plan import SavePlan, create_missing_origin_error
 from pinch.tools.saving.replacement import list_parents
-from pinch.tools.saving.run_directory import RunDirectory
 from pinch.tools.saving.run_view import (
     RunView,
     compute_output_view,
@@ -122,11 +120,3 @@ async def _refuse_inherited_paths(
                     f"cannot save {os.fsdecode(path)!r} in {name}: it is a symlink to "
                     f"{os.fsdecode(target)!r}, which is not saved. Have the run copy that, or exclude it"
                 )
-
-
-def create_provenance(directory: RunDirectory) -> Provenance:
-    command = shlex.join(directory.run.command)
-    if len(command) > MAX_COMMAND_CHARACTERS:
-        command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
-    earlier_inputs = directory.state.input_versions if directory.state else {}
-    return Provenance(directory.run.input_versions | earlier_inputs, command)

@@ -67,10 +67,10 @@ async def complete_edits(
 async def write_manifest(
     base: VersionTree | None,
     edits: Mapping[bytes, Entry | None],
-    content_items: Iterable[tuple[bytes, Entry]],
+    content_items: Iterable[Edit],
     builder: ManifestBuilder,
 ) -> ManifestSummary:
-    """`edits` is from `complete_edits`. `content_items` has their inline data and segments, sorted by key."""
+    """`edits` is from `complete_edits`. `content_items` has the edits of all other items, sorted by key."""
     old = await find_entries(base, edits)
     size, file_count = (base.version.size, base.version.file_count) if base else (0, 0)
     for sign, entries in ((-1, old), (1, edits)):

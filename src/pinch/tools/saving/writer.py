@@ -4,15 +4,18 @@ import heapq
 import sqlite3
 import stat
 import time
+from collections.abc import Sequence
 from operator import itemgetter
 
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.manifest import Entry, ManifestBuilder, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.derivation import DerivedManifestWriter
+from pinch.tools.publisher.manifest_merge import Edit
 from pinch.tools.publisher.manifest_writer import ManifestSummary
 from pinch.tools.publisher.source import Piece
 from pinch.tools.saving.plan import SaveEdits, SavePlan, TreeFinder
+from pinch.tools.saving.provenance import Writer, copy_items, create_items
 from pinch.tools.saving.replacement import complete_edits, list_parents, write_manifest
 from pinch.tools.saving.source import CHANGED_PROBLEM, create_file_error
 from pinch.tools.saving.stored_files import iterate_stored_files, load_states
@@ -20,9 +23,13 @@ from pinch.worker.outputs.record import compute_data_digest, compute_file_digest
 
 
 class SaveWriter(DerivedManifestWriter):
-    def __init__(self, plan: SavePlan, database: sqlite3.Connection) -> None:
+    def __init__(
+        self, plan: SavePlan, writer: Writer, database: sqlite3.Connection, extra_items: Sequence[Edit] = ()
+    ) -> None:
         super().__init__(database, plan.source.prefix)
         self._plan = plan
+        self._writer = writer
+        self._extra_items = extra_items
         self._recorded_files = plan.source.directory.files
         self._entries: dict[bytes, Entry] = {}  # Of the uploaded files, by their path in the version.
         self._digests: list[bytes] = []  # Of the current file.
@@ -58,10 +65,17 @@ class SaveWriter(DerivedManifestWriter):
                 edits[path] = Entry(state.mode, 0, mtime_ns)
             else:
                 edits[path] = self._entries[path] if state else None
-        restored_items = []
+        # Only a task owns its directories. A save's may hold other runs' files.
+        states_by_path = {
+            path: state
+            for path, state in files.items()
+            if self._writer.task_name or not (state and stat.S_ISDIR(state.mode))
+        }
+        other_items = [*create_items(self._writer, states_by_path), *self._extra_items]
+        other_items += await copy_items(origin, restored_paths) if origin else []
         async for path, file in iterate_stored_files(origin, restored_paths):
             edits[path] = file.entry
-            restored_items += file.items
+            other_items += file.items
             for index, chunk in enumerate(file.list_chunks()):
                 if origin and chunk not in self._restored_locations:
                     self._restored_locations[chunk] = origin, path, index
@@ -73,7 +87,7 @@ class SaveWriter(DerivedManifestWriter):
             path: item.mode for path in parents if (item := states.get(path)) and stat.S_ISDIR(item.mode)
         }
         items = heapq.merge(
-            self._iterate_content_items(), sorted(restored_items, key=itemgetter(0)), key=itemgetter(0)
+            self._iterate_content_items(), sorted(other_items, key=itemgetter(0)), key=itemgetter(0)
         )
         edits = await complete_edits(base, edits, modes, self.time_ns)
         return await write_manifest(base, edits, items, ManifestBuilder(self._add_page))

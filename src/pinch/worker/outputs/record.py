@@ -34,6 +34,7 @@ class RunSummary(msgspec.Struct):
     manifest_digest: str
     input_versions: dict[str, str]  # The manifest digest by label.
     command: list[str]
+    ended_at: float = 0  # Unix time, if it is known.
 
 
 class RecordedFile(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import re
+import time
 from collections.abc import Sequence
 
 from pinch.common.errors import UsageError
@@ -105,7 +106,9 @@ class ResultsDirectory:
         for directory, record_name in directories:
             version, digest = report.version or "", report.manifest_digest or ""
             inputs, command = {version: digest} | report.input_versions, map(_escape_text, self._command)
-            run = RunSummary(self._run_id, report.exit_status, version, digest, inputs, list(command))
+            run = RunSummary(
+                self._run_id, report.exit_status, version, digest, inputs, list(command), time.time()
+            )
             try:
                 os.makedirs(directory, exist_ok=True)  # The analysis may have removed it.
                 write_record(directory, record_name, run)

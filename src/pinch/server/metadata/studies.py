@@ -1,0 +1,188 @@
+"""The tasks of studies, one record each. Tasks compare the dataset's record, but never rewrite it."""
+
+from collections.abc import Awaitable, Callable
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from pinch.common.errors import NotFoundError, UsageError
+from pinch.model.messages import AttemptEnd
+from pinch.model.ownership import Placement
+from pinch.model.studies import (
+    AttemptRequest,
+    Seal,
+    Task,
+    TaskRecord,
+    TaskResult,
+    TaskState,
+    list_ancestor_names,
+    validate_task_name,
+)
+from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, decode_record
+from pinch.server.metadata.deduplication import RequestGuard
+from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
+
+encode_record = msgspec.msgpack.encode
+FORMAT_VERSION: Literal[1] = 1
+
+
+class StudyRegistry:
+    def __init__(
+        self, store: KeyValueStore, catalog: Catalog, get_time: Callable[[], float], timeout_seconds: float
+    ) -> None:
+        """An attempt that has not been renewed for timeout_seconds is shown as lost, but may still end."""
+        self.timeout_seconds = timeout_seconds
+        self._store = store
+        self._catalog = catalog
+        self._get_time = get_time
+
+    async def load_study(self, name: str) -> DatasetSnapshot:
+        if (dataset := await self._catalog.load_dataset(name)).revision == ABSENT:
+            raise NotFoundError(f"the study {name!r} does not exist: no task of it has started")
+        return dataset
+
+    async def list_tasks(self, dataset: DatasetSnapshot) -> list[Task]:
+        return [
+            Task(name, self._get_state(record), record, record.get_pending_result(dataset.record.study))
+            for name, record in (await self._catalog.load_tasks(dataset)).items()
+        ]
+
+    def _get_state(self, record: TaskRecord) -> TaskState:
+        if record.outcome:
+            return "failed" if record.outcome.exit_status else "succeeded"
+        return "lost" if self._get_time() - record.renewed_at > self.timeout_seconds else "running"
+
+    async def begin_attempt(
+        self, name: str, attempt_id: str, request: AttemptRequest, user: str, guard: RequestGuard
+    ) -> int:
+        """Supersede the task's earlier attempt, and return the new one's number."""
+        task_name = validate_task_name(request.task_name)
+        while True:
+            dataset = await self._catalog.load_dataset(name)
+            key = dataset.get_task_key(task_name)
+            puts: dict[str, bytes] = {}
+            if stored := await self._store.get(key):
+                earlier = decode_record(stored, TaskRecord)
+                if request.refusal and self._get_state(earlier) == "running":
+                    raise UsageError(f"the task {task_name!r} of {name} has a running attempt")
+                number, result = earlier.attempt_number + 1, earlier.result
+                expected_revisions = {key: stored.revision}
+            else:
+                number, result = 1, None
+                expected_revisions, puts = await self._exclude_nesting(dataset, task_name)
+            if dataset.revision == ABSENT:
+                expected_revisions[dataset.key], puts[dataset.key] = ABSENT, encode_record(dataset.record)
+            now, outcome = self._get_time(), request.refusal
+            puts[key] = encode_record(
+                TaskRecord(
+                    FORMAT_VERSION, number, attempt_id, user, request.machine, now, now, outcome, result
+                )
+            )
+            if await guard.commit(Transaction(expected_revisions, puts), number):
+                return number
+
+    async def _exclude_nesting(
+        self, dataset: DatasetSnapshot, task_name: str
+    ) -> tuple[dict[str, int], dict[str, bytes]]:
+        """Return the conditions and writes with which a new task is neither above nor below another.
+
+        It rewrites a marker for each lower depth and compares that of its own, so equal depths never compete.
+        """
+        key, ancestors = dataset.get_task_key(task_name), list_ancestor_names(task_name)
+        *lower_keys, own_key = (
+            f"task-depths/{dataset.record.dataset_id}/{depth}" for depth in range(len(ancestors) + 1)
+        )
+        marker = await self._store.get(own_key)
+        others = await self._store.get_range(f"{key}/") if marker else []
+        ancestor_keys = list(map(dataset.get_task_key, ancestors))
+        others += filter(None, [await self._store.get(item) for item in ancestor_keys])
+        if others:
+            raise UsageError(
+                f"the directories of the tasks {task_name!r} and "
+                f"{others[0].key.removeprefix(dataset.get_task_key(''))!r} of {dataset.name} would nest: "
+                "choose another name, or discard that task"
+            )
+        expected_revisions = dict.fromkeys([key, *ancestor_keys], ABSENT)
+        expected_revisions[own_key] = marker.revision if marker else ABSENT
+        return expected_revisions, dict.fromkeys(lower_keys, b"")
+
+    async def _load_attempt(
+        self, dataset: DatasetSnapshot, task_name: str, attempt_id: str
+    ) -> tuple[TaskRecord, str, int]:
+        """Return the record, its key and its revision, or raise NotFoundError unless the attempt runs."""
+        stored = await self._store.get(dataset.get_task_key(validate_task_name(task_name)))
+        if stored is None:
+            raise NotFoundError(f"the task {task_name!r} of {dataset.name} has been discarded")
+        record = decode_record(stored, TaskRecord)
+        if record.attempt_id != attempt_id:
+            raise NotFoundError(
+                f"attempt {record.attempt_number} of the task {task_name!r} of {dataset.name}, on "
+                f"{record.machine}, has superseded this one"
+            )
+        if record.outcome:
+            raise NotFoundError(f"this attempt of the task {task_name!r} of {dataset.name} has ended")
+        return record, stored.key, stored.revision
+
+    async def renew_attempt(self, name: str, task_name: str, attempt_id: str) -> None:
+        record, key, revision = await self._load_attempt(await self.load_study(name), task_name, attempt_id)
+        value = encode_record(replace(record, renewed_at=self._get_time()))
+        await self._store.commit({key: revision}, {key: value})
+
+    async def prepare_upload(self, name: str) -> tuple[DatasetSnapshot, Placement]:
+        """Move to an epoch in which no earlier collection can delete. A later one is not excluded."""
+        dataset = await self.load_study(name)
+
+        def raise_epoch(placement: Placement) -> Placement | None:
+            if not placement.groups:
+                raise UsageError("storing results needs storage nodes in at least 2 failure domains")
+            is_current = placement.epoch > dataset.record.collection_epoch
+            return None if is_current else replace(placement, epoch=placement.epoch + 1)
+
+        return dataset, await self._catalog.change_placement(raise_epoch)
+
+    async def end_attempt(
+        self,
+        name: str,
+        attempt_id: str,
+        end: AttemptEnd,
+        replicate_manifest: Callable[[str], Awaitable[None]],
+        guard: RequestGuard,
+    ) -> None:
+        """A result has the conditions of a version's commit. Without one, the earlier result stays."""
+        if (end.outcome.exit_status == 0) != (end.commit is not None):
+            raise UsageError("an attempt must have a result if and only if its exit_status is 0")
+        while True:
+            dataset = await self.load_study(name)
+            record, key, revision = await self._load_attempt(dataset, end.task_name, attempt_id)
+            expected_revisions, result = {key: revision}, record.result
+            if commit := end.commit:
+                expected_revisions |= await self._catalog.check_confirmation(dataset, commit)
+                await replicate_manifest(dataset.record.dataset_id)
+                batch = dataset.record.study.open_batch
+                result = TaskResult(commit.root, commit.size, commit.file_count, attempt_id, batch)
+            record = replace(record, renewed_at=self._get_time(), outcome=end.outcome, result=result)
+            if await guard.commit(Transaction(expected_revisions, {key: encode_record(record)})):
+                return
+
+    async def seal_batch(self, name: str) -> Seal:
+        """A repeated request only seals a further batch."""
+        while True:
+            dataset = await self.load_study(name)
+            study = dataset.record.study
+            record = replace(dataset.record, study=replace(study, open_batch=study.open_batch + 1))
+            if await self._store.commit(
+                {dataset.key: dataset.revision}, {dataset.key: encode_record(record)}
+            ):
+                return Seal(study.open_batch, study.change_count)
+
+    async def discard_tasks(self, name: str, task_names: list[str], guard: RequestGuard) -> None:
+        """Delete the records, and with them the pending results. A commit in progress is then refused."""
+        while True:
+            dataset = await self.load_study(name)
+            study = dataset.record.study
+            record = replace(dataset.record, study=replace(study, change_count=study.change_count + 1))
+            keys = [dataset.get_task_key(validate_task_name(item)) for item in task_names]
+            puts = {dataset.key: encode_record(record)}
+            if await guard.commit(Transaction({dataset.key: dataset.revision}, puts, keys)):
+                return

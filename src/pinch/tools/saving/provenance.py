@@ -1,0 +1,156 @@
+"""The manifest items that record which run wrote a file. Later versions inherit them with the file.
+
+An attribution has the state that the run gave its file, so it no longer applies once anything else has
+changed that file. Writers of other versions need not know about these items.
+"""
+
+import os
+import shlex
+import stat
+from collections.abc import Iterable, Mapping
+from typing import TypeVar
+
+import msgspec
+from blake3 import blake3
+
+from pinch.common.errors import FormatError, NotFoundError, UsageError
+from pinch.model.manifest import Entry
+from pinch.model.protocol import MAX_COMMAND_CHARACTERS
+from pinch.tools.datasets.tree import KeyRanges, VersionTree
+from pinch.tools.publisher.manifest_merge import Edit
+from pinch.tools.saving.comparison import FileState
+from pinch.tools.saving.run_directory import RunDirectory
+from pinch.tools.saving.stored_files import iterate_subtrees, load_states
+
+DEPENDENCIES_PREFIX = b"ud"  # Followed by a writer's ID.
+ATTRIBUTION_PREFIX = b"uf"  # Followed by a path.
+WRITER_PREFIX = b"uw"  # Followed by its ID.
+WRITER_ID_BYTES = 16
+
+T = TypeVar("T")
+
+
+class Writer(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A run, as the process that has uploaded its results states it."""
+
+    run_id: str
+    inputs: dict[str, str]  # Manifest digests by NAME@NUMBER.
+    command: str  # Quoted for a shell.
+    user: str
+    ended_at: float  # Unix time. 0 if it is unknown.
+    has_earlier_runs: bool = False  # It has continued their output directory, so a file may be theirs.
+    task_name: str = ""
+    attempt_number: int = 0
+    attempt_id: str = ""
+
+    def compute_id(self) -> bytes:
+        return blake3(msgspec.msgpack.encode(self)).digest(WRITER_ID_BYTES)
+
+
+class Attribution(msgspec.Struct, frozen=True, array_like=True):
+    writer_id: bytes
+    state: FileState
+
+
+def describe_writer(directory: RunDirectory, user: str) -> Writer:
+    run, state = directory.run, directory.state
+    command = shlex.join(run.command)
+    if len(command) > MAX_COMMAND_CHARACTERS:
+        command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
+    inputs = run.input_versions | (state.input_versions if state else {})
+    has_earlier_runs = state is not None and (state.previous_writer_id is not None or not state.writer_run_id)
+    return Writer(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs)
+
+
+def create_item(key: bytes, value: object) -> Edit:
+    """None removes the item."""
+    return key, None if value is None else Entry(0, 0, 0, msgspec.msgpack.encode(value))
+
+
+def create_items(writer: Writer, states: Mapping[bytes, FileState | None]) -> list[Edit]:
+    """Attribute each path to `writer`. A path without a state loses its attribution."""
+    writer_id = writer.compute_id()
+    return [
+        create_item(WRITER_PREFIX + writer_id, writer),
+        *(
+            create_item(ATTRIBUTION_PREFIX + path, state and Attribution(writer_id, state))
+            for path, state in states.items()
+        ),
+    ]
+
+
+async def copy_items(tree: VersionTree, paths: Iterable[bytes]) -> list[Edit]:
+    """Return the edits that give `paths` the provenance that they have in `tree`."""
+    keys = [ATTRIBUTION_PREFIX + path for path in paths]
+    items = await tree.find_items(keys)
+    writer_ids = {decode_item(key, item, Attribution).writer_id for key, item in items.items()}
+    writers = await tree.find_items(WRITER_PREFIX + item for item in writer_ids)
+    return [*((key, items.get(key)) for key in keys), *writers.items()]
+
+
+def decode_item(key: bytes, item: Entry, item_type: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(item.content, type=item_type)
+    except msgspec.DecodeError as error:
+        raise FormatError(f"the manifest item {os.fsdecode(key)!r} is malformed: {error}") from None
+
+
+async def load_attributions(tree: VersionTree | None, roots: Iterable[bytes]) -> dict[bytes, Attribution]:
+    """Return those at and below `roots`, none of which is below another. Their files may have changed."""
+    bounds = []
+    for key in (ATTRIBUTION_PREFIX + root for root in roots):
+        bounds += [(key, key + b"\0"), (key + b"/", key + b"0")] if key[2:] else [_get_prefix_bounds(key)]
+    return await _load_items(tree, ATTRIBUTION_PREFIX, bounds, Attribution)
+
+
+async def load_writers(tree: VersionTree | None, ids: Iterable[bytes] | None = None) -> dict[bytes, Writer]:
+    """Return the writers with these IDs, by default all."""
+    if ids is None:
+        return await _load_items(tree, WRITER_PREFIX, [_get_prefix_bounds(WRITER_PREFIX)], Writer)
+    return await _load_items(tree, WRITER_PREFIX, _list_key_bounds(WRITER_PREFIX, ids), Writer)
+
+
+async def load_dependencies(tree: VersionTree | None, writer_ids: Iterable[bytes]) -> dict[bytes, bytes]:
+    """Return each writer's encoded dependencies, unless they are unknown."""
+    bounds = _list_key_bounds(DEPENDENCIES_PREFIX, writer_ids)
+    return await _load_items(tree, DEPENDENCIES_PREFIX, bounds, bytes)
+
+
+async def find_writer(tree: VersionTree, path: bytes) -> Writer:
+    """Raises UsageError unless one recorded run has written all files at and below `path`, as they are."""
+    root = (await tree.resolve_file(path)).path
+    states = await load_states(tree, [item async for item in iterate_subtrees(tree, [root])])
+    files = {item: state for item, state in states.items() if not stat.S_ISDIR(state.mode)} or states
+    attributions = await load_attributions(tree, [root])
+    writers = await load_writers(tree, (item.writer_id for item in attributions.values()))
+    writer_ids = set()
+    for file_path, state in files.items():
+        attribution = attributions.get(file_path)
+        if not (attribution and attribution.state == state and attribution.writer_id in writers):
+            raise NotFoundError(
+                f"no run is recorded for {os.fsdecode(file_path)!r} in {tree.version.label}: "
+                "it is from `pinch publish` or an earlier release. `pinch versions` lists the authors"
+            )
+        writer_ids.add(attribution.writer_id)
+    if len(writer_ids) > 1:
+        raise UsageError(
+            f"{len(writer_ids)} runs have written below {os.fsdecode(root or b'.')!r}: name a file"
+        )
+    return writers[writer_ids.pop()]
+
+
+def _get_prefix_bounds(prefix: bytes) -> tuple[bytes, bytes]:
+    return prefix, prefix[:-1] + bytes([prefix[-1] + 1])
+
+
+def _list_key_bounds(prefix: bytes, names: Iterable[bytes]) -> list[tuple[bytes, bytes]]:
+    return [(prefix + name, prefix + name + b"\0") for name in set(names)]
+
+
+async def _load_items(
+    tree: VersionTree | None, prefix: bytes, bounds: list[tuple[bytes, bytes]], item_type: type[T]
+) -> dict[bytes, T]:
+    if tree is None or not bounds:
+        return {}
+    items = tree.iterate_items(KeyRanges(bounds))
+    return {key.removeprefix(prefix): decode_item(key, item, item_type) async for key, item in items}

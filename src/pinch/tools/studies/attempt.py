@@ -1,0 +1,143 @@
+"""The process that begins a task's attempt, renews it, and records its end. It outlives a killed launcher."""
+
+import asyncio
+import contextlib
+import importlib
+import os
+import random
+import select
+import signal
+import socket
+import threading
+from typing import NoReturn
+
+import msgspec
+
+from pinch.common.config import ClientConfig
+from pinch.common.errors import NotFoundError, PinchError, UnavailableError
+from pinch.common.system.notices import print_notice
+from pinch.common.system.resources import get_memory_limit
+from pinch.common.transport.tls import create_client_context
+from pinch.model.messages import AttemptEnd
+from pinch.model.studies import MAX_FAILURE_CHARACTERS, Attempt, AttemptRequest, Outcome
+from pinch.tools.studies.messages import RunEnd, RunStart, TaskIdentity
+from pinch.worker.agent.metadata_client import MetadataClient
+from pinch.worker.ipc.memory_access import mark_as_infrastructure
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
+
+BEGIN_TIMEOUT_SECONDS = 60
+REQUEST_TIMEOUT_SECONDS = 10  # Of a renewal or a failure. Without them, the task becomes lost.
+# The uploader's imports then overlap the analysis, but hold their memory meanwhile (journal/studies.md).
+MIN_EARLY_IMPORT_MEMORY_BYTES = 1 << 30
+KILLED_OUTCOME = Outcome(128 + signal.SIGKILL, failure="its `pinch run` was killed")
+
+
+class AttemptProcess:
+    def __init__(
+        self,
+        config: ClientConfig,
+        task: TaskIdentity,
+        launcher_descriptor: int,
+        log_path: bytes,
+        log_descriptor: int | None = None,
+    ) -> None:
+        self._config = config
+        self._task = task
+        self._launcher = socket.socket(fileno=launcher_descriptor)
+        self._log_path, self._log_descriptor = log_path, log_descriptor
+        self._tls_context = create_client_context(config.ca_certificate)
+        self._machine = socket.gethostname()[:64].encode(errors="replace").decode()
+
+    def serve_launcher(self) -> None:
+        mark_as_infrastructure()
+        message = self._receive_message()
+        if isinstance(message, RunEnd):
+            with contextlib.suppress(PinchError):
+                self._begin_attempt(message.outcome, REQUEST_TIMEOUT_SECONDS)
+        if not isinstance(message, RunStart):
+            self._exit_process(None)
+        try:
+            attempt = self._begin_attempt(None, BEGIN_TIMEOUT_SECONDS)
+        except PinchError as error:
+            self._exit_process(error)
+        self._send_reply(None)
+        threading.Thread(target=self._watch_launcher, args=[attempt], daemon=True).start()
+        if get_memory_limit() >= MIN_EARLY_IMPORT_MEMORY_BYTES:
+            importlib.import_module("pinch.tools.studies.upload")
+        if not isinstance(end := self._receive_message(), RunEnd):
+            self._exit_after_kill()
+        if end.outcome.exit_status:
+            self._record_failure(end.outcome)
+            self._exit_process(None)
+        self._exit_process(self._record_results(attempt, end))
+
+    def _record_results(self, attempt: Attempt, end: RunEnd) -> PinchError | None:
+        from pinch.tools.studies.upload import upload_results
+
+        try:
+            log_descriptor = self._log_descriptor if end.has_complete_log else None
+            upload_results(self._config, self._task, attempt, end, log_descriptor)
+        except (PinchError, OSError) as error:
+            is_unavailable = isinstance(error, UnavailableError)
+            text = f"cannot record the task's results: {error}".encode(errors="backslashreplace").decode()
+            status = os.EX_UNAVAILABLE if is_unavailable else os.EX_IOERR
+            failure = text[:MAX_FAILURE_CHARACTERS]
+            self._record_failure(msgspec.structs.replace(end.outcome, exit_status=status, failure=failure))
+            return UnavailableError(text) if is_unavailable else PinchError(text)
+        task = self._task
+        print_notice(f"recorded attempt {attempt.number} of the task {task.task_name} in {task.study_name}")
+        return None
+
+    def _watch_launcher(self, attempt: Attempt) -> None:
+        poller = select.poll()
+        poller.register(self._launcher, select.POLLHUP)
+        while not poller.poll(1000 * attempt.renewal_interval_seconds * random.uniform(0.8, 1)):
+            with contextlib.suppress(PinchError):  # A superseded analysis is not interrupted.
+                self._send_request("POST", "/renewal", self._task.task_name, REQUEST_TIMEOUT_SECONDS)
+        self._exit_after_kill()
+
+    def _begin_attempt(self, refusal: Outcome | None, timeout_seconds: float) -> Attempt:
+        request = AttemptRequest(self._task.task_name, self._machine, refusal)
+        return msgspec.msgpack.decode(self._send_request("PUT", "", request, timeout_seconds), type=Attempt)
+
+    def _record_failure(self, outcome: Outcome) -> None:
+        try:
+            self._send_request(
+                "POST", "/end", AttemptEnd(self._task.task_name, outcome), REQUEST_TIMEOUT_SECONDS
+            )
+        except NotFoundError:
+            pass
+        except PinchError as error:
+            print_notice(f"cannot record the task's failure, so it will be shown as lost: {error}")
+
+    def _send_request(self, method: str, path_suffix: str, message: object, timeout_seconds: float) -> bytes:
+        async def send_request() -> bytes:
+            target, token = self._task.attempt_path + path_suffix, self._config.token
+            with contextlib.closing(
+                MetadataClient(self._config.metadata_addresses, self._tls_context)
+            ) as client:
+                return await client.request(method, target, token, message, timeout_seconds)
+
+        return asyncio.run(send_request())
+
+    def _receive_message(self) -> RunStart | RunEnd | None:
+        """Return None once the launcher has exited."""
+        with contextlib.suppress(ConnectionError):
+            if packet := self._launcher.recv(MAX_MESSAGE_BYTES):
+                message: RunStart | RunEnd = msgspec.msgpack.decode(packet, type=RunStart | RunEnd)
+                return message
+        return None
+
+    def _send_reply(self, error: PinchError | None) -> None:
+        with contextlib.suppress(ConnectionError):
+            self._launcher.send(encode_packet(error and Failure.from_error(error)), socket.MSG_NOSIGNAL)
+
+    def _exit_after_kill(self) -> NoReturn:
+        self._record_failure(KILLED_OUTCOME)
+        self._exit_process(None)
+
+    def _exit_process(self, error: PinchError | None) -> NoReturn:
+        with contextlib.suppress(OSError):
+            os.unlink(self._log_path)
+        self._send_reply(error)
+        os._exit(0)

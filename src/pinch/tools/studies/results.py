@@ -1,0 +1,82 @@
+"""Reads a study's tasks, the manifests of their pending results, and the results in a version."""
+
+import contextlib
+import stat
+from collections.abc import Iterable
+
+from pinch.common.errors import NotFoundError
+from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.common.transport.tasks import run_for_each
+from pinch.model.protocol import Admission, Version
+from pinch.model.studies import Study
+from pinch.tools.cluster.administration import fetch_versions
+from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.saving.provenance import load_dependencies, load_writers
+from pinch.tools.saving.stored_files import find_entries
+from pinch.tools.studies.dependencies import TaskInputs
+
+RESULT_CONCURRENCY = 64
+
+
+async def fetch_study(metadata: MetadataClient, name: str, timeout_seconds: float) -> Study:
+    body = await metadata.send_request("GET", f"/v1/studies/{name}", retry_seconds=timeout_seconds)
+    return decode_message(body, Study)
+
+
+def create_fetcher(
+    metadata: MetadataClient, study: Study, version: Version, timeout_seconds: float
+) -> ChunkFetcher:
+    """It fetches any chunk of the study's dataset. Errors name `version`."""
+    admission = Admission(version, study.capability, study.cluster_map, b"", [])
+    return ChunkFetcher(metadata, Registration(admission, "", timeout_seconds))
+
+
+def describe_pending_results(study: Study) -> dict[str, Version]:
+    """Describe each as a version, by task name. The number 0 in a message thus means a pending result."""
+    return {
+        task.name: Version(study.name, study.dataset_id, 0, result.root, result.size, result.file_count, 0)
+        for task in study.tasks
+        if (result := task.pending_result)
+    }
+
+
+def open_pending_results(
+    metadata: MetadataClient, study: Study, timeout_seconds: float
+) -> dict[str, VersionTree]:
+    if not (versions := describe_pending_results(study)):
+        return {}
+    fetcher = create_fetcher(metadata, study, next(iter(versions.values())), timeout_seconds)
+    return {name: VersionTree(fetcher, version) for name, version in versions.items()}
+
+
+async def load_task_inputs(tree: VersionTree | None, excluded_names: Iterable[str] = ()) -> list[TaskInputs]:
+    """Return the tasks whose directories `tree` still has."""
+    names = {"", *excluded_names}
+    writers = {key: item for key, item in (await load_writers(tree)).items() if item.task_name not in names}
+    entries = await find_entries(tree, (writer.task_name.encode() for writer in writers.values()))
+    directories = {path for path, entry in entries.items() if stat.S_ISDIR(entry.mode)}
+    dependencies = await load_dependencies(tree, writers)
+    return [
+        TaskInputs(writer, dependencies.get(writer_id))
+        for writer_id, writer in writers.items()
+        if writer.task_name.encode() in directories
+    ]
+
+
+async def load_latest_inputs(
+    metadata: MetadataClient, study: Study, timeout_seconds: float
+) -> list[TaskInputs]:
+    """Return each task's pending result, or else its result in the latest version."""
+    trees = open_pending_results(metadata, study, timeout_seconds)
+    inputs: list[TaskInputs] = []
+    with contextlib.suppress(NotFoundError):
+        latest = max(await fetch_versions(metadata, study.name), key=lambda version: version.number)
+        fetcher = create_fetcher(metadata, study, latest, timeout_seconds)
+        inputs = await load_task_inputs(VersionTree(fetcher), trees)
+
+    async def load_result(name: str) -> None:
+        inputs.extend(await load_task_inputs(trees.pop(name)))
+
+    await run_for_each(load_result, list(trees), RESULT_CONCURRENCY)
+    return inputs

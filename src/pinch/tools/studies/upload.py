@@ -1,0 +1,111 @@
+"""Stores a task's results as a publish would, and records them in its attempt instead of a version."""
+
+import contextlib
+import tempfile
+from collections.abc import Iterator
+from functools import partial
+
+from msgspec.structs import replace
+
+from pinch.common.config import ClientConfig
+from pinch.common.errors import UsageError
+from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.common.transport.status import ConflictError, StaleEpochError
+from pinch.model.digest import ChunkReference
+from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
+from pinch.model.studies import Attempt
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.process_pool import ProcessPool, get_default_process_count
+from pinch.tools.publisher.digest_cache import DigestCache
+from pinch.tools.publisher.spool import FileTable, PieceTable, open_spool
+from pinch.tools.publisher.transfer import Transfer
+from pinch.tools.publisher.uploader import Confirmation
+from pinch.tools.saving.plan import SavePlan
+from pinch.tools.saving.preparation import check_source
+from pinch.tools.saving.provenance import DEPENDENCIES_PREFIX, create_item, describe_writer
+from pinch.tools.saving.run_directory import RunDirectory, open_run_directory
+from pinch.tools.saving.run_view import compute_results_view
+from pinch.tools.saving.selection import escape_path
+from pinch.tools.saving.source import RecordedSource
+from pinch.tools.saving.writer import SaveWriter
+from pinch.tools.studies.dependencies import encode_path_log
+from pinch.tools.studies.messages import RunEnd, TaskIdentity
+from pinch.worker.outputs.results import decode_report_path
+
+
+@contextlib.contextmanager
+def _open_results(end: RunEnd) -> Iterator[RunDirectory]:
+    if end.results_directory is None:  # The launcher has removed an empty default directory.
+        with tempfile.TemporaryDirectory() as path:
+            yield RunDirectory(path, end.run, {}, None)
+        return
+    with open_run_directory(decode_report_path(end.results_directory), True, False) as directory:
+        if directory.state or directory.run.run_id != end.run.run_id:
+            raise UsageError(f"another run has written to {directory.path}")
+        yield directory._replace(run=end.run)
+
+
+def upload_results(
+    config: ClientConfig, task: TaskIdentity, attempt: Attempt, end: RunEnd, log_descriptor: int | None
+) -> None:
+    """Return once the results are as durable as a version. Without log_descriptor, the paths are unknown."""
+    prefix = task.task_name.encode()
+    with _open_results(end) as directory, open_spool() as database:
+        source = RecordedSource(directory, [escape_path(prefix)], (), prefix)
+        check_source(source, task.study_name)
+        files = FileTable(database, source.scan_files())
+        writer = replace(
+            describe_writer(directory, attempt.user),
+            task_name=task.task_name,
+            attempt_number=attempt.number,
+            attempt_id=task.attempt_id,
+        )
+        dependencies = None if log_descriptor is None else encode_path_log(log_descriptor)
+        extra_items = [create_item(DEPENDENCIES_PREFIX + writer.compute_id(), dependencies)]
+
+        async def store_results(metadata: MetadataClient) -> None:
+            send_request = partial(metadata.send_request, "POST", retry_seconds=task.timeout_seconds)
+
+            async def prepare_upload() -> PublishRegistration:
+                return decode_message(await send_request(f"{task.study_path}/uploads"), PublishRegistration)
+
+            plan = SavePlan(source, await compute_results_view(None, directory.files, prefix), False, False)
+            manifest = SaveWriter(plan, writer, database, extra_items)
+            registration = await prepare_upload()
+            transfer = Transfer(
+                ProcessPool(config, metadata, get_default_process_count()),
+                registration,
+                source,
+                files,
+                PieceTable(database),
+                DigestCache(None),
+                manifest,
+                task.timeout_seconds,
+                lambda *_: None,
+            )
+            uploader, upload_epoch = transfer.uploader, registration.placement.epoch
+            await transfer.upload_source(None)  # `manifest` compares each file with the run's record.
+            await manifest.select_edits(None, lambda manifest_digest: None)
+            summary = await manifest.derive_manifest(None)
+            pages = manifest.pages.iterate_items()
+            await transfer.upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
+            confirmations: set[Confirmation] = set()
+            while True:
+                epoch, missing = await uploader.confirm_chunks(manifest.chunks, confirmations, upload_epoch)
+                if missing:
+                    await transfer.upload_missing_chunks(missing)
+                    continue
+                commit = CommitRequest(*summary, epoch, registration.collection_epoch, 0)
+                try:
+                    await send_request(
+                        f"{task.attempt_path}/end", AttemptEnd(task.task_name, end.outcome, commit)
+                    )
+                    return
+                except StaleEpochError:
+                    await uploader.refresh_placement()
+                except ConflictError:  # A collection has begun, and may have deleted any of the chunks.
+                    registration = await prepare_upload()
+                    await uploader.refresh_placement()
+                    confirmations.clear()
+
+        call_cluster(store_results, config)

@@ -1,0 +1,144 @@
+"""`pinch study tasks --stale-on` and `--mixed-inputs`."""
+
+import os
+import shlex
+import sys
+
+import pytest
+
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.studies import Study
+from tests.support.trees import create_random_bytes, write_tree
+
+PINCH = shlex.join(PINCH_COMMAND)
+FILES = {
+    "same/large": create_random_bytes(5000, 1),
+    "same/small": b"same",
+    "edited/large": create_random_bytes(5000, 2),
+    "edited/small": b"old",
+    "edited/other": b"same",
+    "grown/old": b"same",
+    "removed/file": b"old",
+    "touched/file": b"same",
+}
+
+
+def run_python(code):
+    return shlex.join([sys.executable, "-c", f"import pinch, pickle; d = pinch.open(); {code}"])
+
+
+STALE_SCRIPTS = {
+    "read": "cat $D/edited/large",
+    "read-inline": "cat $D/edited/small",
+    "absent": "test ! -e $D/grown/new",
+    "absent-parent": "test ! -e $D/new/deep/file",
+    "listed": "ls $D/grown",
+    "read-after-listing": "cat $D/edited/l*",
+    "listed-attributes": "ls -l $D/touched",
+    "stat": "stat $D/touched/file",
+    "removed": "test -e $D/removed/file",
+    "link": "cat $D/link",
+    "link-target": "cat $D/same-link",
+    "handle": run_python("d.open('edited/large').read()"),
+    "handle-absent": run_python("d.exists('new/deep/file')"),
+    "handle-listed": run_python("d.listdir('grown')"),
+    "handle-link": run_python("d.open('same-link').read()"),
+    "url": run_python("import fsspec; fsspec.filesystem('pinch').glob(d.get_url('grown/*'))"),
+    "cat": f"{PINCH} cat $PINCH_VERSION/edited/small",
+    # These read no changed path, but Pinch cannot know that.
+    "pickle": run_python("pickle.dumps(d)"),
+    "export": f"{PINCH} export $PINCH_VERSION/same copy",
+    "nested": f"{PINCH} run $PINCH_VERSION --no-mount true",
+    "deleted-log": "rm $TMPDIR/pinch-paths-*; cat $D/same/small",
+}
+CURRENT_SCRIPTS = {
+    "nothing": "true",
+    "unchanged": "cat $D/same/*; ls -lR $D/same",
+    "sibling": "cat $D/edited/other $D/grown/old",
+    "still-absent": "test ! -e $D/grown/never",
+    "unchanged-handle": run_python("d.open('same/large').read(); d.listdir('same'); d.exists('grown/never')"),
+    "unchanged-cat": f"{PINCH} cat $PINCH_VERSION/same/small",
+}
+
+
+@pytest.fixture
+def source(tmp_path):
+    source = write_tree(tmp_path / "source", FILES)
+    (source / "link").symlink_to("same/small")
+    (source / "same-link").symlink_to("edited/small")
+    return source
+
+
+@pytest.fixture
+def study(cluster, source, tmp_path):
+    study = Study(cluster, cluster.publish_directory(source), tmp_path)
+    study.environment["TMPDIR"] = str(tmp_path)
+    return study
+
+
+def publish_correction(study, source):
+    """The edited files keep their sizes and times."""
+    for path, data in (("edited/large", create_random_bytes(5000, 3)), ("edited/small", b"new")):
+        status = (source / path).stat()
+        (source / path).write_bytes(data)
+        os.utime(source / path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    write_tree(source, {"grown/new": b"new", "new/deep/file": b"new"})
+    (source / "removed/file").unlink()
+    os.utime(source / "touched/file", (1, 1))
+    (source / "link").unlink()
+    (source / "link").symlink_to("same/large")
+    return study.cluster.publish_directory(source, study.version.dataset_name)
+
+
+def test_tasks_are_stale_if_a_path_that_they_used_differs(study, source):
+    for task, script in (STALE_SCRIPTS | CURRENT_SCRIPTS).items():
+        study.run_task(task, f"({script}) > out")
+    corrected = publish_correction(study, source)
+    assert study.list_tasks("--stale-on", study.version.label) == []
+    assert study.list_tasks("--stale-on", corrected.label) == sorted(STALE_SCRIPTS)
+    study.commit_results("--expect", len(STALE_SCRIPTS | CURRENT_SCRIPTS))
+    study.call_command("discard")
+    lines = study.list_tasks("--stale-on", corrected.label, "--explain")
+    assert [line.partition("\t")[0] for line in lines] == sorted(STALE_SCRIPTS)
+    assert "read\t'edited/large' differs" in lines
+    study.run_pinch("delete", study.version.label)
+    assert study.list_tasks("--stale-on", corrected.label) == sorted(STALE_SCRIPTS | CURRENT_SCRIPTS)
+
+
+def test_task_that_continued_an_output_directory_is_stale(study, source, tmp_path):
+    for task in ("first", "second"):
+        study.run_task(task, "echo 1 >> $D/cache", "--output-directory", tmp_path / "output")
+    assert study.list_tasks("--stale-on", publish_correction(study, source).label) == ["second"]
+
+
+def test_every_input_of_a_task_is_recorded(study, source, cluster):
+    other = cluster.publish_files({"edited/small": b"same"})
+    name = study.version.dataset_name
+    variable = "PINCH_DATA_" + name.upper().replace("-", "_")
+    study.run_task("with", f"cat ${variable}/edited/small", "--with", name, version=other)
+    study.run_task("opened", run_python(f"pinch.open('{name}@1').exists('new')"), version=other)
+    study.run_task("same-path", "cat $D/edited/small", "--with", name, version=other)
+    study.run_task("unrelated", "cat $D/edited/small", version=other)
+    assert study.list_tasks("--stale-on", publish_correction(study, source).label) == ["opened", "with"]
+    unused = cluster.publish_files({"file": b""})
+    assert "as an input" in study.call_command("tasks", "--stale-on", unused.label, status=2).stderr
+
+
+def test_mixed_inputs_are_committed_only_without_a_stale_task(study, source):
+    scripts = {"a": "cp $D/edited/small .", "b": "cp -p $D/same/small .", "c": "ls $D/grown > small"}
+    for task, script in scripts.items():
+        study.run_task(task, script)
+    study.commit_results("--expect", 3)
+    corrected = publish_correction(study, source)
+    study.run_task("a", scripts["a"], version=corrected)
+    assert study.list_tasks("--stale-on", corrected.label) == ["c"]
+    study.assert_commit_refused("pass --mixed-inputs", "--expect", 1)
+    study.assert_commit_refused("pass --mixed-inputs", "--partial")
+    study.assert_commit_refused(f"stale on {corrected.label}: c (", "--expect", 1, "--mixed-inputs")
+    study.run_task("c", scripts["c"], version=corrected)
+    study.commit_results("--expect", 2, "--mixed-inputs")
+    assert study.read_files() == {"a/small": b"new", "b/small": b"same", "c/small": b"new\nold\n"}
+    assert study.get_provenance("/b/small")["inputs"][0]["version"] == study.version.label
+    study.run_task("b", scripts["b"], version=corrected)  # Only its provenance changes.
+    assert study.commit_results("--expect", 1) == f"{study.name}@3"
+    assert study.get_provenance("/b/small")["inputs"][0]["version"] == corrected.label
