@@ -1,6 +1,7 @@
-"""The batch script of docs/workers.md under a real Slurm."""
+"""The batch scripts of docs/workers.md and docs/studies.md under a real Slurm."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -12,8 +13,9 @@ import psutil
 import pytest
 
 from pinch.worker.mount.processes import read_start_time
+from tests.support.cluster import create_dataset_name
 from tests.support.slurm import Slurm
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.low_load
 
@@ -176,3 +178,64 @@ def test_shared_agent_refuses_to_detach_from_the_only_local_process_of_its_job(s
     script = "PINCH_CACHE_DIR=$PWD exec pinch agent serve --detach --cache-budget 100MiB 2>&1"
     output = slurm.run_command("srun", "--mem=1G", "bash", "-c", script, cwd=tmp_path, check=False)
     assert "`srun pinch agent serve &`" in output
+
+
+# It stands for the analysis of docs/studies.md. The first attempt of sub-01 waits, and that of sub-03 fails.
+UNRELIABLE_ANALYSIS = """
+import pathlib, runpy, signal, sys
+
+attempts = pathlib.Path(f"attempts-{pathlib.Path(sys.argv[1]).name}")
+with attempts.open("a") as file:
+    file.write("x")
+if (attempts.name, attempts.read_text()) == ("attempts-sub-01", "x"):
+    signal.pause()
+if (attempts.name, attempts.read_text()) == ("attempts-sub-03", "x"):
+    sys.exit(3)
+runpy.run_path("mean_waveform.py", run_name="__main__")
+"""
+
+
+def test_worked_example_of_a_study(slurm, cluster, recordings, tmp_path):
+    names = {"raw": create_dataset_name(), "waveforms": create_dataset_name()}
+    page = re.sub(
+        r"\b(raw|waveforms)\b", lambda match: names[match[0]], (ROOT / "docs/studies.md").read_text()
+    )
+    blocks = re.findall(r"^```(.*?)\n(.*?)^```$", page, re.M | re.S)
+    (tmp_path / "array.sh").write_text(dict(blocks)["bash"])
+    (tmp_path / "examples").mkdir()
+    (tmp_path / "examples/mean_waveform.py").write_text(UNRELIABLE_ANALYSIS)
+    shutil.copy(ROOT / "examples/mean_waveform.py", tmp_path)
+    source = tmp_path / "source"
+    for subject, original in (("sub-01", "sub-01"), ("sub-02", "sub-02"), ("sub-03", "sub-01")):
+        shutil.copytree(recordings / original, source / subject, copy_function=os.link)
+    cluster.publish_directory(source, names["raw"])
+    (tmp_path / "corrected").mkdir()
+    shutil.copy(recordings / "sub-01/spike_units.npy", tmp_path / "corrected")
+
+    script = "".join(code for language, code in blocks if language == "sh slurm")
+    command = ["bash", "-euxo", "pipefail", "-c", script]
+    with subprocess.Popen(
+        command, cwd=tmp_path, env=slurm.environment, stdout=subprocess.PIPE, text=True
+    ) as shell:
+        try:
+            wait_until(lambda: len(list(tmp_path.glob("attempts-*"))) == 3)
+            wait_until(lambda: len(slurm.run_command("squeue", "--noheader").splitlines()) == 1)
+            options = ["--partition=urgent", "--cpus-per-task=16", "--mem=1G"]
+            slurm.submit_job("#!/bin/true", tmp_path, *options)
+            output = shell.communicate(timeout=4 * TIMEOUT_SECONDS)[0]
+        finally:
+            shell.kill()
+    assert shell.returncode == 0
+    assert "0 running, 2 succeeded, 1 failed, 0 lost" in output
+    assert [path.read_text() for path in sorted(tmp_path.glob("attempts-*"))] == ["xx"] * 3
+    assert (tmp_path / "stale.txt").read_text() == "sub-02\n"
+    for number in (1, 2):
+        if number == 2:
+            (tmp_path / "corrected/spike_units.npy").replace(source / "sub-02/spike_units.npy")
+        assert cluster.read_files(f"{names['waveforms']}@{number}") == {
+            f"{path.name}/mean.txt": subprocess.check_output(
+                [sys.executable, tmp_path / "mean_waveform.py", path, "7"]
+            )
+            for path in source.iterdir()
+        }
+    shutil.rmtree(source)

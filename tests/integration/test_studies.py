@@ -2,8 +2,6 @@
 
 import json
 import os
-import shlex
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,10 +9,9 @@ import pytest
 from pinch.common.errors import UsageError
 from pinch.model.studies import AttemptRequest
 from pinch.tools.cluster.administration import call_cluster
-from tests.support.cluster import PINCH_COMMAND
 from tests.support.exports import export_version
-from tests.support.saves import INTERLEAVED_COMMAND, REPOSITORY, read_tree
-from tests.support.studies import Study
+from tests.support.saves import read_tree
+from tests.support.studies import Study, format_pinch_command
 from tests.support.trees import create_random_bytes, write_tree
 from tests.support.waiting import wait_until
 
@@ -225,20 +222,11 @@ def test_collection_keeps_exactly_the_pending_and_committed_results(study, clust
     }
 
 
-def commit_interleaved(study, step, command, *arguments):
-    words = [*INTERLEAVED_COMMAND, step, command, "study", "commit", study.name, *arguments]
-    return subprocess.run(words, env=study.environment, cwd=REPOSITORY, capture_output=True, text=True)
-
-
-def format_pinch_command(*arguments):
-    return shlex.join([*PINCH_COMMAND, *arguments])
-
-
 def test_discard_during_a_commit_refuses_it(study):
     for task in ("a", "b"):
         study.run_task(task)
     discard = format_pinch_command("study", "discard", study.name, "--task", "b")
-    result = commit_interleaved(study, "committing", discard, "--expect", "2")
+    result = study.commit_interleaved("committing", discard, "--expect", "2")
     assert result.returncode == 2 and "a discard has changed" in result.stderr, result.stderr
     study.run_pinch("gc", study.name)
     study.commit_results("--expect", 1)
@@ -248,7 +236,7 @@ def test_discard_during_a_commit_refuses_it(study):
 def test_result_that_arrives_during_a_commit_stays_pending(study):
     study.run_task("a", "put 1 out")
     rerun = format_pinch_command(*study.create_arguments("a", "put 2 out"))
-    assert commit_interleaved(study, "committing", rerun, "--expect", "1").returncode == 0
+    assert study.commit_interleaved("committing", rerun, "--expect", "1").returncode == 0
     assert study.read_files() == {"a/out": b"1\n"}
     study.commit_results("--expect", 1)
     assert study.read_files() == {"a/out": b"2\n"}
@@ -258,7 +246,7 @@ def test_slow_commit_does_not_undo_a_later_one(study):
     study.run_task("a", "put 1 out")
     rerun = format_pinch_command(*study.create_arguments("a", "put 2 out"))
     commit = format_pinch_command("study", "commit", study.name, "--expect", "1")
-    result = commit_interleaved(study, "committing", f"{rerun} && {commit}", "--expect", "1")
+    result = study.commit_interleaved("committing", f"{rerun} && {commit}", "--expect", "1")
     assert result.returncode == 2 and "another commit" in result.stderr, result.stderr
     assert study.read_files() == {"a/out": b"2\n"}
 
@@ -269,3 +257,17 @@ def test_report_of_a_task_has_the_final_status(study, tmp_path):
     study.finish_task(process, status=74)
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["exit_status"] == 74 and "discarded" in report["failure"]
+
+
+def test_report_page_shows_every_task_as_text(study, tmp_path):
+    study.run_task("<script>", "cat $D/b/x > /dev/null")
+    study.run_task("bad", "exit 3", status=3)
+    running = study.start_task("slow")
+    page = (tmp_path / study.run_pinch("report", "--study", study.name).stdout.strip()).read_text()
+    study.finish_task(running)
+    assert "&lt;script&gt;" in page and "<script" not in page
+    assert all(
+        text in page for text in ("failed, status 3", "slow: running", "All 3 tasks", "90th percentile")
+    )
+    study.call_command("discard")
+    assert "Timeline" not in study.run_pinch("report", "--study", study.name, "-o", "-").stdout

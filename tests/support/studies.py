@@ -1,12 +1,17 @@
 """Runs the tasks of a study, and reads its state through the command line."""
 
 import json
+import shlex
 import subprocess
 import uuid
 
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
-from tests.support.saves import SHELL_FUNCTIONS
+from tests.support.saves import INTERLEAVED_COMMAND, REPOSITORY, SHELL_FUNCTIONS
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+
+def format_pinch_command(*arguments):
+    return shlex.join([*PINCH_COMMAND, *arguments])
 
 
 class Study:
@@ -33,9 +38,11 @@ class Study:
         return self.run_pinch(*self.create_arguments(task, script, options, version), status=status)
 
     def start_task(self, task, script="put 1 out", *options):
-        """Return the process once its analysis has run `script`. It ends when `finish_task` is called."""
+        """Return the process once its analysis has run `script`. It exits with the status that it reads."""
         marker = self.directory / uuid.uuid4().hex
-        arguments = self.create_arguments(task, f"{script}; touch {marker}; read line", options)
+        arguments = self.create_arguments(
+            task, f"{script}; touch {marker}; read status; exit $status", options
+        )
         process = subprocess.Popen(
             [*PINCH_COMMAND, *arguments],
             env=self.environment,
@@ -49,7 +56,7 @@ class Study:
         return process
 
     def finish_task(self, process, status=0):
-        stderr = process.communicate("\n", 2 * TIMEOUT_SECONDS)[1]
+        stderr = process.communicate("0\n", 2 * TIMEOUT_SECONDS)[1]
         assert process.returncode == status, stderr
         return stderr
 
@@ -58,6 +65,11 @@ class Study:
 
     def commit_results(self, *arguments):
         return self.call_command("commit", *arguments).stdout.strip()
+
+    def commit_interleaved(self, step, command, *arguments):
+        """Run the shell command `command` when the commit first reaches `step`."""
+        words = [*INTERLEAVED_COMMAND, step, command, "study", "commit", self.name, *arguments]
+        return subprocess.run(words, env=self.environment, cwd=REPOSITORY, capture_output=True, text=True)
 
     def assert_commit_refused(self, message, *arguments, status=2):
         assert message in (stderr := self.call_command("commit", *arguments, status=status).stderr), stderr

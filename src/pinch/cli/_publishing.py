@@ -44,7 +44,12 @@ def check_message(context: click.Context, parameter: click.Parameter, text: str)
 
 
 message_option = click.option(
-    "-m", "--message", default="", callback=check_message, help="Describe the version, for `pinch versions`."
+    "-m",
+    "--message",
+    metavar="TEXT",
+    default="",
+    callback=check_message,
+    help="Describe the version, for `pinch versions`.",
 )
 
 

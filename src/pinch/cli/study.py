@@ -18,7 +18,7 @@ from pinch.common.transport.client import MetadataClient
 from pinch.model.studies import MAX_DISCARD_COUNT, Study, Task, TaskState
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.publisher.local_source import EmptySource
-from pinch.tools.publisher.publish import PublishOptions
+from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS, PublishOptions
 from pinch.tools.studies.commit import CommitOptions, StudyWriter, prepare_commit
 from pinch.tools.studies.dependencies import find_stale_tasks
 from pinch.tools.studies.results import fetch_study, load_latest_inputs
@@ -32,8 +32,8 @@ def command() -> None:
     """Watch, commit and discard the tasks of `pinch run --study`."""
 
 
-def load_study(name: str, timeout_seconds: float) -> Study:
-    return call_cluster(lambda metadata: fetch_study(metadata, name, timeout_seconds))
+def load_study(name: str, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Study:
+    return call_cluster(lambda metadata: fetch_study(metadata, parse_dataset_name(name), timeout_seconds))
 
 
 def describe_task(task: Task) -> dict[str, object]:

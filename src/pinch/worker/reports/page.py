@@ -24,7 +24,7 @@ SOURCE_DESCRIPTIONS = {
 }
 
 
-def render_page(run: RecordedRun) -> str:
+def load_template(name: str) -> jinja2.Template:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader(__package__, "."),
         autoescape=True,
@@ -40,6 +40,10 @@ def render_page(run: RecordedRun) -> str:
         "size": format_size,
         "time": format_time,
     }
+    return environment.get_template(name)
+
+
+def render_page(run: RecordedRun) -> str:
     timeline = decode_timeline(run.timeline)
     predictors = [
         {
@@ -51,7 +55,7 @@ def render_page(run: RecordedRun) -> str:
         for name, predictor in sorted(run.predictors.items(), key=lambda item: -item[1].used_blocks)
         if predictor.prefetched_blocks
     ]
-    return environment.get_template("page.html").render(
+    return load_template("page.html").render(
         run=run,
         timeline=timeline,
         charts=timeline and TimelineCharts(timeline),

@@ -1,0 +1,249 @@
+"""A study under kills of tasks, commits, storage nodes and replicas, compared with a model."""
+
+import contextlib
+import random
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.faults.test_restore_faults import bootstrap_replicas, restore_backup, write_backup
+from tests.support.faults import replace_disk
+from tests.support.saves import PUBLISH_STEPS
+from tests.support.studies import Study
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+TASK_NAMES = ["a", "b", "group/c", "group/d"]
+STEP_COUNT = 60
+
+
+def create_study(cluster, directory):
+    study = Study(cluster, cluster.publish_files({"input": b"input"}), directory)
+    study.environment["TMPDIR"] = str(directory)
+    return study
+
+
+def find_attempt_process(launcher):
+    """It is the first child with the path log. psutil's `open_files` would look up paths under the mount."""
+    for child in sorted(psutil.Process(launcher.pid).children(), key=psutil.Process.create_time):
+        for link in Path(f"/proc/{child.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if "pinch-paths-" in link.readlink().name:
+                    return child
+    raise AssertionError("no process has the path log")
+
+
+def create_sequence(start):
+    return "".join(f"{number}\n" for number in range(start, 3001)).encode()
+
+
+@dataclass
+class ModelTask:
+    attempt: subprocess.Popen  # The newest.
+    states: set  # A killed attempt has several possible states, until the cluster shows one.
+    attempt_files: dict
+    pending_files: dict | None
+
+
+class StudyModel:
+    def __init__(self, study, seed):
+        self.study, self.cluster, self.random = study, study.cluster, random.Random(seed)
+        self.tasks = {}
+        self.processes = {}  # The task's name, for each attempt whose analysis waits.
+        self.versions = [{}]  # The files of each committed task, by task name.
+        self.attempt_count = 0
+        self.killed_node = None
+
+    def start_attempt(self):
+        name, self.attempt_count = self.random.choice(TASK_NAMES), self.attempt_count + 1
+        # Equal content makes an attempt find chunks that are garbage.
+        number, start = self.attempt_count, self.random.randrange(1, 4)
+        process = self.study.start_task(name, f"put {number} small-{start}; seq {start} 3000 > large")
+        files = {f"small-{start}": b"%d\n" % number, "large": create_sequence(start)}
+        pending_files = self.tasks[name].pending_files if name in self.tasks else None
+        self.tasks[name] = ModelTask(process, {"running", "lost"}, files, pending_files)
+        self.processes[process] = name
+
+    def end_attempt(self):
+        if not self.processes:
+            self.start_attempt()
+        process = self.random.choice(list(self.processes))
+        name = self.processes.pop(process)
+        task = self.tasks[name] if name in self.tasks and self.tasks[name].attempt is process else None
+        end = self.random.choice(["succeed"] * 3 + ["collect", "lose a node", "fail", "kill", "vanish"])
+        attempt_process = find_attempt_process(process)
+        process.stdin.write("3\n" if end == "fail" else "0\n")
+        process.stdin.flush()
+        time.sleep(self.random.choice([0, 0.02, 0.05, 0.1, 0.2]))
+        if end == "collect":
+            self.collect_garbage()
+        elif end == "lose a node" and not self.killed_node:
+            self.toggle_node()
+        elif end in ("kill", "vanish"):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                attempt_process.send_signal(9 if end == "vanish" else 0)
+            process.kill()
+        stderr = process.communicate(timeout=2 * TIMEOUT_SECONDS)[
+            1
+        ]  # Until the attempt's process has exited.
+        if process.returncode == -9 or (end, process.returncode) == ("vanish", 74):
+            states = {"succeeded", "failed"} if end == "kill" else {"succeeded", "running", "lost"}
+        else:
+            assert process.returncode == (3 if end == "fail" else 0 if task else 74), stderr
+            states = {"failed" if process.returncode else "succeeded"}
+        if task:
+            if "running" in states:  # A request of the killed process may still take effect.
+                wait_until(lambda: self.study.get_states()[name] != "running")
+            state = self.study.get_states()[name]
+            assert state in states, stderr
+            task.states = {state}
+            task.pending_files = task.attempt_files if state == "succeeded" else task.pending_files
+
+    def discard_task(self):
+        if self.tasks:
+            self.study.call_command("discard", "--task", name := self.random.choice(sorted(self.tasks)))
+            del self.tasks[name]
+
+    def collect_garbage(self):
+        result = self.cluster.run_pinch("gc", self.study.name, "--force", check=False)
+        assert result.returncode in (0, 1), result.stderr  # A dead node keeps its garbage.
+
+    def commit_results(self, may_be_killed=True):
+        pending = {name: task.pending_files for name, task in self.tasks.items() if task.pending_files}
+        if not pending:
+            self.study.assert_commit_refused("no task", "--partial")
+            return
+        options = ["--expect", str(len(pending))]
+        if any(task.states != {"succeeded"} for task in self.tasks.values()):
+            self.study.assert_commit_refused("have not succeeded", *options)
+            options.append("--partial")
+        step = self.random.choice(PUBLISH_STEPS + ["never"] * 3) if may_be_killed else "never"
+        result = self.study.commit_interleaved(step, "kill -9 $PPID", *options)
+        assert result.returncode == (0 if step == "never" else -9), result.stderr
+        if step in ("never", "printing"):
+            self.versions.append(self.versions[-1] | pending)
+            for task in self.tasks.values():
+                task.pending_files = None
+
+    def toggle_node(self):
+        """At most one node is missing. It may come back with an empty disk."""
+        if name := self.killed_node:
+            if self.random.random() < 0.5:
+                replace_disk(self.cluster, name)
+            self.cluster.start_nodes()
+            self.cluster.wait_until_healthy()
+            self.killed_node = None
+        else:
+            self.killed_node = self.random.choice(self.cluster.storage_names + self.cluster.metadata_names)
+            self.cluster.kill_nodes(self.killed_node)
+
+    def check_status(self):
+        status = self.study.get_status()
+        assert {task["name"] for task in status["tasks"]} == self.tasks.keys()
+        for task in status["tasks"]:
+            assert task["state"] in self.tasks[task["name"]].states
+            assert task["has_uncommitted_result"] == bool(self.tasks[task["name"]].pending_files)
+        number = len(self.versions) - 1
+        assert status["last_commit"] == (f"{self.study.name}@{number}" if number else None)
+
+    def check_versions(self):
+        assert len(self.cluster.list_versions(self.study.name)) == len(self.versions) - 1
+        for number, tasks in enumerate(self.versions[1:], 1):
+            expected = {
+                f"{name}/{path}": data for name, files in tasks.items() for path, data in files.items()
+            }
+            assert self.cluster.read_files(f"{self.study.name}@{number}") == expected
+        for name, files in self.versions[-1].items():
+            command = self.study.get_provenance(f"/{name}/large")["command"]
+            assert f"put {int(files[max(files)])} small" in command
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_study_equals_its_model_under_faults(create_cluster, tmp_path, seed):
+    cluster = create_cluster(4, embedded_metadata=False, failure_timeout_seconds=2, task_timeout_seconds=4)
+    model = StudyModel(create_study(cluster, tmp_path), seed)
+    weights = {
+        model.start_attempt: 3,
+        model.end_attempt: 8,
+        model.commit_results: 3,
+        model.toggle_node: 2,
+        model.collect_garbage: 2,
+        model.discard_task: 1,
+    }
+    try:
+        for step in [
+            model.start_attempt,
+            *model.random.choices(list(weights), list(weights.values()), k=STEP_COUNT),
+        ]:
+            print(step.__name__, model.killed_node)
+            step()
+            model.check_status()
+        model.commit_results(may_be_killed=False)
+    finally:
+        for process in model.processes:
+            process.communicate("1\n")
+    if model.killed_node:
+        model.toggle_node()
+    model.collect_garbage()
+    model.check_versions()
+
+
+def test_silent_task_becomes_lost_and_can_still_succeed(create_cluster, tmp_path):
+    study = create_study(create_cluster(task_timeout_seconds=2), tmp_path)
+    process = study.start_task("task")
+    (attempt_process := find_attempt_process(process)).suspend()
+    try:
+        wait_until(lambda: study.list_tasks("--failed") == ["task"])
+        study.assert_commit_refused("task (lost)", "--expect", 1)
+    finally:
+        attempt_process.resume()
+    wait_until(lambda: study.get_states() == {"task": "running"})
+    study.finish_task(process)
+    study.commit_results("--expect", 1)
+
+
+def test_task_fails_with_69_unless_its_results_are_on_two_nodes(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    study = create_study(cluster, tmp_path)
+    process = study.start_task("task", "put 1 out", "--stall-timeout", 3)
+    cluster.kill_nodes(cluster.storage_names[0])
+    assert "on 2 nodes" in study.finish_task(process, status=69)
+    assert study.get_states() == {"task": "failed"}
+
+
+def test_commit_repairs_one_damaged_copy_and_refuses_two(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    study = create_study(cluster, tmp_path)
+
+    def list_copies(start):
+        paths = cluster.directory.glob("**/chunks/*/*/*")
+        return [path for path in paths if path.read_bytes().endswith(b"\0" + create_sequence(start))]
+
+    for start in (1, 2):
+        study.run_task(f"task-{start}", f"(printf '\\0'; seq {start} 3000) > large")
+    for path in [list_copies(1)[0], *list_copies(2)]:
+        path.write_bytes(path.read_bytes()[:-1] + b"x")
+    study.assert_commit_refused("'task-2'", "--expect", 2, status=69)
+    study.run_task("task-2", "(printf '\\0'; seq 2 3000) > large")
+    study.commit_results("--expect", 2)
+    assert [len(list_copies(start)) for start in (1, 2)] == [2, 2]
+
+
+def test_pending_results_survive_a_restore_from_a_backup(create_cluster, tmp_path):
+    cluster = create_cluster(2, embedded_metadata=False)
+    study = create_study(cluster, tmp_path)
+    study.run_task("saved", "seq 1 3000 > large")
+    earlier = study.start_task("earlier", "seq 2 3000 > large")
+    backup = write_backup(cluster, tmp_path / "backups")
+    later = study.start_task("later")
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup)
+    study.finish_task(earlier)
+    study.finish_task(later, status=74)
+    cluster.run_pinch("metadata", "allow-gc")
+    cluster.run_pinch("gc", study.name, check=False)
+    study.commit_results("--expect", 2)
+    assert study.read_files() == {"saved/large": create_sequence(1), "earlier/large": create_sequence(2)}
