@@ -43,8 +43,9 @@ def create_disks(create_cluster):
     """Return a function that starts a cluster with a tmpfs of the given options for each storage node."""
     with contextlib.ExitStack() as stack:
 
-        def create(*disk_options, **options):
-            cluster = create_cluster(len(disk_options), **options)
+        def create(*disk_options, capacity_bytes=1 << 30, **options):
+            """By default the nodes state equal capacities, so that a small disk gets a whole share."""
+            cluster = create_cluster(len(disk_options), capacity_bytes=capacity_bytes, **options)
             cluster.kill_nodes(*cluster.storage_names)
             for name, disk_option in zip(cluster.storage_names, disk_options, strict=True):
                 directory = cluster.get_data_directory(name)
@@ -402,3 +403,17 @@ def test_revocation_names_the_full_disk_that_cannot_save_it(create_disks):
     assert "Reconnect" not in result.stderr
     filler.unlink()
     cluster.run_pinch("token", "revoke", "--user=ada")
+
+
+def test_unequal_disks_are_used_to_85_percent_before_one_is_full(create_disks):
+    sizes = [12, 24, 48, 48]
+    cluster = create_disks(*(f"{size}m" for size in sizes), capacity_bytes=None)
+    wait_until(
+        lambda: len({node.group_count for node in cluster.get_status().storage_nodes}) >= 3, "the new shares"
+    )
+    cluster.wait_until_healthy()
+    file_bytes = 16_000  # With its header, a chunk takes 4 pages.
+    files = create_random_files(int(0.85 * (sum(sizes) << 20) / 2 / 16384), file_bytes, 0)
+    version = cluster.publish_files(files)
+    wait_until_settled(cluster, {})
+    assert count_replicas(cluster, version, list_chunks(cluster, version)) == {2}

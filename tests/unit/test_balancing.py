@@ -18,18 +18,23 @@ from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES
 
 
-def create_member(index, domain=None):
-    return Member(f"storage-{index}", f"10.0.{index // 250}.{index % 250}:7000", domain or f"d{index}", True)
+def create_member(index, domain=None, capacity=4 << 20):
+    address = f"10.0.{index // 250}.{index % 250}:7000"
+    return Member(f"storage-{index}", address, domain or f"d{index}", True, capacity_mebibytes=capacity)
 
 
 def create_placement(node_count):
     return add_nodes(Placement(), [create_member(index) for index in range(node_count)])
 
 
-def set_live(placement, index, is_live):
+def change_member(placement, index, **changes):
     members = list(placement.members)
-    members[index] = replace(members[index], is_live=is_live)
+    members[index] = replace(members[index], **changes)
     return update_placement(placement, members)
+
+
+def set_live(placement, index, is_live):
+    return change_member(placement, index, is_live=is_live)
 
 
 def set_full(placement, indexes, is_full=True):
@@ -69,7 +74,7 @@ def test_new_node_takes_only_its_share():
     before = create_placement(16)
     after = add_nodes(before, [create_member(16)])
     loads = count_owned_groups(after)
-    assert max(loads.values()) - min(loads.values()) <= 1
+    assert len(loads) == 17 and max(loads.values()) - min(loads.values()) <= 1
     assert sum(len(group.sources) for group in after.groups) == loads[16]
 
 
@@ -114,6 +119,18 @@ def test_full_nodes_stay_holders_of_their_groups_and_nothing_migrates():
         assert new == old or not old.owners.keys().isdisjoint(range(3))
     after = settle_groups(set_full(placement, range(3), False))
     assert [set(group.holders) for group in after.groups] == [set(group.owners) for group in before.groups]
+
+
+def test_avoided_node_keeps_its_chunks_and_gets_its_groups_back():
+    before = create_placement(6)
+    during = change_member(before, 2, is_avoided=True)
+    assert not count_owned_groups(during)[2] and not during.migrating_groups
+    assert all(
+        set(old.owners) <= set(new.holders) for old, new in zip(before.groups, during.groups, strict=True)
+    )
+    after = settle_groups(change_member(during, 2, is_avoided=False))
+    assert [set(group.holders) for group in after.groups] == [set(group.holders) for group in before.groups]
+    assert count_owned_groups(change_member(create_placement(2), 0, is_avoided=True))[0] == 256
 
 
 def test_repair_uses_no_full_node_and_leaves_it_its_copies():
@@ -172,6 +189,7 @@ def test_membership_changes_are_validated():
 
 
 ACTIONS = ["add", "add-many", "kill", "revive", "drain", "undrain", "remove", "settle", "fill", "free"]
+ACTIONS += ["avoid", "admit", "resize"]
 
 
 @settings(deadline=None, max_examples=40)
@@ -193,6 +211,10 @@ def test_holders_are_kept_until_settled(actions):
                 placement = set_live(before, index, action == "revive")
             elif action in ("fill", "free"):
                 placement = set_full(before, [index], action == "fill")
+            elif action in ("avoid", "admit"):
+                placement = change_member(before, index, is_avoided=action == "avoid")
+            elif action == "resize":
+                placement = change_member(before, index, capacity_mebibytes=(number + 1) << 17)
             elif action in ("drain", "undrain"):
                 placement = set_draining(before, name, action == "drain") or before
             else:
@@ -209,7 +231,7 @@ def test_holders_are_kept_until_settled(actions):
             holders = [placement.members[index] for index in group.holders]
             if group.is_deferred:
                 assert all(member.is_live and not member.is_draining for member in holders)
-                assert any(placement.members[index].is_full for index in group.sources)
+                assert any(placement.members[index].is_bypassed for index in group.sources)
             expected = old.owners if action == "settle" and not old.is_deferred else old.holders
             read_names = {node.name for node in placement.cluster_map.get_read_nodes(digest)}
             assert read_names >= {before.members[index].name for index in expected}

@@ -28,6 +28,8 @@ def test_every_pair_of_placements_has_an_exact_delta():
 
 def test_a_death_changes_only_the_groups_of_that_node():
     base = add_nodes(Placement(), MEMBERS)
-    delta = create_delta(base, update_placement(base, [replace(MEMBERS[0], is_live=False), *MEMBERS[1:]]), "")
+    delta = create_delta(
+        base, update_placement(base, [replace(base.members[0], is_live=False), *base.members[1:]]), ""
+    )
     assert list(delta.members) == [0]
     assert list(delta.groups) == [index for index, group in enumerate(base.groups) if 0 in group.owners]

@@ -1,12 +1,15 @@
 """Computes the next placement. The result depends only on the arguments."""
 
 import heapq
+import math
 import random
 from collections import Counter
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from pinch.model.capacity import compute_weights
 from pinch.model.ownership import (
     MAX_GROUP_COUNT,
     MIN_GROUP_COUNT,
@@ -21,39 +24,50 @@ MIN_GROUPS_PER_NODE = 8
 MAX_DEFERRED_SOURCE_COUNT = 4  # Limits the placement's size, and the nodes that a reader may have to ask.
 
 
-class _LoadTable:
-    """Counts each node's groups, and selects the least loaded candidate."""
+class _Layout(NamedTuple):
+    """By member index."""
 
-    def __init__(
-        self, partitions: list[int], candidates: list[int], assignments: Iterable[Iterable[int]], seed: int
-    ) -> None:
-        self.loads = Counter(index for assignment in assignments for index in assignment)
-        self._partitions = partitions
-        # Random ties give each node many different partners, so that its repair runs in parallel.
-        self._random = random.Random(seed)
-        self._node_heaps: dict[int, list[tuple[int, float, int]]] = {}  # By partition.
-        for item in sorted((self.loads[index], self._random.random(), index) for index in candidates):
-            self._node_heaps.setdefault(partitions[item[2]], []).append(item)
-        self._partition_heap = sorted(heap[0] for heap in self._node_heaps.values())
+    partitions: list[int]
+    weights: list[float]
+    generator: random.Random
 
     def is_compatible(self, index: int, partners: Iterable[int]) -> bool:
-        return all(self._partitions[partner] != self._partitions[index] for partner in partners)
+        return all(self.partitions[partner] != self.partitions[index] for partner in partners)
 
-    def assign_node(self, partners: Collection[int], load_limit: float = float("inf")) -> int | None:
-        """Add a group to the least loaded node below load_limit outside the partners' partitions."""
+
+class _LoadTable:
+    """Counts each node's groups, and selects the candidate that one more would fill the least."""
+
+    def __init__(self, layout: _Layout, candidates: list[int], assignments: Iterable[Iterable[int]]) -> None:
+        self.loads = Counter(index for assignment in assignments for index in assignment)
+        self._layout = layout
+        self._node_heaps: dict[int, list[tuple[float, float, int]]] = {}  # By partition.
+        for item in sorted(map(self._create_item, candidates)):
+            self._node_heaps.setdefault(layout.partitions[item[2]], []).append(item)
+        self._partition_heap = sorted(heap[0] for heap in self._node_heaps.values())
+
+    def get_level(self, index: int) -> float:
+        return self.loads[index] / self._layout.weights[index]
+
+    def assign_node(self, partners: Collection[int], max_level: float = math.inf) -> int | None:
+        """Add a group to a node outside the partners' partitions, whose level then stays below max_level."""
         skipped = []
         selected = None
-        while self._partition_heap and self._partition_heap[0][0] < load_limit and selected is None:
+        while self._partition_heap and self._partition_heap[0][0] < max_level and selected is None:
             _, _, index = heapq.heappop(self._partition_heap)
-            heap = self._node_heaps[self._partitions[index]]
-            if self.is_compatible(index, partners):
+            heap = self._node_heaps[self._layout.partitions[index]]
+            if self._layout.is_compatible(index, partners):
                 selected = index
                 self.loads[index] += 1
-                heapq.heapreplace(heap, (self.loads[index], self._random.random(), index))
+                heapq.heapreplace(heap, self._create_item(index))
             skipped.append(heap[0])
         for item in skipped:
             heapq.heappush(self._partition_heap, item)
         return selected
+
+    def _create_item(self, index: int) -> tuple[float, float, int]:
+        # Random ties give each node many different partners, so that its repair runs in parallel.
+        return (self.loads[index] + 1) / self._layout.weights[index], self._layout.generator.random(), index
 
 
 def update_placement(
@@ -62,7 +76,7 @@ def update_placement(
     """Return the next epoch's placement.
 
     `members` extends placement.members, with any states changed. The settled_groups, whose owners have both
-    reconciled, lose their sources, except full homes.
+    reconciled, lose their sources, except bypassed homes.
     """
     epoch = placement.epoch + 1
     groups = [
@@ -74,9 +88,14 @@ def update_placement(
     groups = groups or [Group((), {})] * MIN_GROUP_COUNT
     while len(groups) < min(MIN_GROUPS_PER_NODE * len(members), MAX_GROUP_COUNT):
         groups = [group for group in groups for _ in range(2)]
-    partitions = compute_partitions(members)
-    homes = _assign_homes(members, partitions, groups, epoch)
-    owners = _assign_owners(members, partitions, groups, homes, epoch)
+    layout = _Layout(compute_partitions(members), compute_weights(placement, members), random.Random(epoch))
+    candidates = [index for index, member in enumerate(members) if not member.is_draining]
+    homes = _assign_homes(layout, candidates, groups)
+    # A death or a full disk moves no home, not even one that an earlier release has left unbalanced.
+    if _describe_shares(members) != _describe_shares(placement.members):
+        while _move_homes(layout, candidates, homes):
+            pass
+    owners = _assign_owners(members, layout, groups, homes)
     return Placement(
         epoch,
         members,
@@ -87,27 +106,29 @@ def update_placement(
     )
 
 
-def _is_full_home(index: int, members: list[Member], homes: Collection[int]) -> bool:
-    return index in homes and members[index].is_full and members[index].is_live
+def _is_bypassed_home(index: int, members: list[Member], homes: Collection[int]) -> bool:
+    return index in homes and members[index].is_bypassed and members[index].is_live
 
 
 def _settle_group(group: Group, members: list[Member]) -> Group:
     """A full home that deleted its copies would have space, get the group back, and fill again."""
-    sources = tuple(index for index in group.sources if _is_full_home(index, members, group.homes))
+    sources = tuple(index for index in group.sources if _is_bypassed_home(index, members, group.homes))
     return replace(group, sources=sources, is_deferred=bool(sources))
 
 
 def _can_defer_migration(
     previous: Group, members: list[Member], homes: list[int], owners: list[int], sources: tuple[int, ...]
 ) -> bool:
-    """Return whether the owners have changed only to avoid full disks (journal/full-disks.md)."""
+    """Return whether the owners have changed only to bypass nodes (journal/full-disks.md)."""
     if not (
-        any(members[index].is_full for index in sources)
+        any(members[index].is_bypassed for index in sources)
         and len(sources) <= MAX_DEFERRED_SOURCE_COUNT
         and all(members[index].is_live and not members[index].is_draining for index in (*owners, *sources))
     ):
         return False
-    if all(_is_full_home(index, members, homes) for index in sources):  # A migration would release no node.
+    if all(
+        _is_bypassed_home(index, members, homes) for index in sources
+    ):  # A migration would release no node.
         return True
     is_migrating = bool(previous.sources) and not previous.is_deferred
     has_home_returned = any(index in homes and index not in previous.owners for index in owners)
@@ -150,45 +171,58 @@ def remove_member(placement: Placement, removed_index: int) -> Placement:
     )
 
 
-def _assign_homes(
-    members: list[Member], partitions: list[int], groups: list[Group], seed: int
-) -> list[list[int]]:
-    """Spread groups evenly over the members that are not draining, moving as few as possible."""
-    candidates = [index for index, member in enumerate(members) if not member.is_draining]
+def _describe_shares(members: list[Member]) -> list[tuple[int, bool, int]]:
+    """Return what the balance of the homes depends on."""
+    return [
+        (partition, member.is_draining, member.capacity_mebibytes)
+        for partition, member in zip(compute_partitions(members), members, strict=True)
+    ]
+
+
+def _assign_homes(layout: _Layout, candidates: list[int], groups: list[Group]) -> list[list[int]]:
+    """Keep each group's homes, and replace those that are no candidates."""
+    eligible = set(candidates)
     # Of two homes that have turned out to be in one partition, one stays.
     homes = [
-        list({partitions[index]: index for index in group.homes if not members[index].is_draining}.values())
+        list({layout.partitions[index]: index for index in group.homes if index in eligible}.values())
         for group in groups
     ]
-    table = _LoadTable(partitions, candidates, homes, seed)
+    table = _LoadTable(layout, candidates, homes)
     for assignment in homes:
         while len(assignment) < REPLICA_COUNT and (index := table.assign_node(assignment)) is not None:
             assignment.append(index)
-    slots = [(assignment, slot) for assignment in homes for slot in range(REPLICA_COUNT)]
-    random.Random(seed).shuffle(slots)
-    floor_load = len(slots) // len(candidates)
-    # Each pass moves groups from nodes above the first load to nodes below the second.
-    for donor_load, load_limit in (
-        (floor_load + 1, floor_load),
-        (floor_load, floor_load),
-        (floor_load + 1, floor_load + 1),
-    ):
-        for assignment, slot in slots:
-            donor = assignment[slot]
-            if table.loads[donor] > donor_load:
-                index = table.assign_node([assignment[1 - slot]], load_limit)
-                if index is not None:
-                    table.loads[donor] -= 1
-                    assignment[slot] = index
     return homes
 
 
+def _move_homes(layout: _Layout, candidates: list[int], homes: list[list[int]]) -> bool:
+    """Move groups from the fullest nodes to any that stays less full. Return whether one has moved."""
+    table = _LoadTable(layout, candidates, homes)
+    assignments: dict[int, list[list[int]]] = {}  # By node.
+    for assignment in layout.generator.sample(homes, len(homes)):
+        for index in assignment:
+            assignments.setdefault(index, []).append(assignment)
+    donors = sorted((-table.get_level(index), index) for index in assignments)
+    has_moved = False
+    while donors:
+        _, donor = heapq.heappop(donors)
+        while assignments[donor]:
+            assignment = assignments[donor].pop()
+            partners = [index for index in assignment if index != donor]
+            if (recipient := table.assign_node(partners, table.get_level(donor))) is not None:
+                assignment[assignment.index(donor)] = recipient
+                table.loads[donor] -= 1
+                heapq.heappush(donors, (-table.get_level(donor), donor))
+                has_moved = True
+                break
+    return has_moved
+
+
 def _assign_owners(
-    members: list[Member], partitions: list[int], groups: list[Group], homes: list[list[int]], seed: int
+    members: list[Member], layout: _Layout, groups: list[Group], homes: list[list[int]]
 ) -> list[list[int]]:
-    """Replace each dead or full home with a substitute. A node that returns gets its own groups back."""
+    """Replace each dead or bypassed home with a substitute. A node that returns gets its own groups back."""
     candidates = [index for index, member in enumerate(members) if member.is_live and not member.is_draining]
-    live_partitions = {partitions[index] for index in candidates}
+    live_partitions = {layout.partitions[index] for index in candidates}
     # When most nodes are dead, the cause is usually the network, and the rest cannot hold all the data.
     # A node that was added and has never run has taken no capacity away.
     holders = {index for group in groups for index in group.holders}
@@ -197,27 +231,27 @@ def _assign_owners(
         for index, member in enumerate(members)
     )
     owners: list[list[int]] = [[] for _ in groups]
-    empty_table = _LoadTable(partitions, [], [], seed)
 
     def add_owners(assignment: list[int], preferences: Iterable[int]) -> None:
         for index in preferences:
-            if len(assignment) < REPLICA_COUNT and empty_table.is_compatible(index, assignment):
+            if len(assignment) < REPLICA_COUNT and layout.is_compatible(index, assignment):
                 assignment.append(index)
 
     def add_substitutes(indexes: list[int]) -> None:
         # Counting only substitutions spreads the repair traffic evenly.
         substitutes = (set(assignment) - set(pair) for assignment, pair in zip(owners, homes, strict=True))
-        table = _LoadTable(partitions, indexes, substitutes, seed)
+        table = _LoadTable(layout, indexes, substitutes)
         for assignment in owners:
             while len(assignment) < REPLICA_COUNT and (selected := table.assign_node(assignment)) is not None:
                 assignment.append(selected)
 
-    # Full nodes come last. Of those, a current owner precedes a home, which would have to copy chunks.
-    for is_full in (False, True):
-        indexes = [index for index in candidates if members[index].is_full == is_full]
+    # Avoided and then full nodes come last. Of those, a holder precedes a home, which would copy chunks.
+    ranks = {index: 2 if members[index].is_full else int(members[index].is_avoided) for index in candidates}
+    for rank in sorted(set(ranks.values())):
+        indexes = [index for index in candidates if ranks[index] == rank]
         eligible = set(indexes)
         for assignment, group, pair in zip(owners, groups, homes, strict=True):
-            preferences = (*group.holders, *pair) if is_full else (*pair, *group.holders)
+            preferences = (*group.holders, *pair) if rank else (*pair, *group.holders)
             add_owners(assignment, (index for index in preferences if index in eligible))
         if can_substitute:
             add_substitutes(indexes)

@@ -4,14 +4,15 @@ from msgspec.structs import replace
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.balancing import remove_member, update_placement
-from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT, Member, Placement
+from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT, UNREPORTED_CAPACITY, Member, Placement
 from pinch.model.topology import count_failure_domains, count_machines
 
 
 def add_nodes(placement: Placement, new_members: list[Member]) -> Placement | None:
     members = {member.name: member for member in placement.members}
     for member in new_members:
-        existing = members.setdefault(member.name, member)
+        capacity = member.capacity_mebibytes or UNREPORTED_CAPACITY
+        existing = members.setdefault(member.name, replace(member, capacity_mebibytes=capacity))
         if (existing.address, existing.failure_domain) != (member.address, member.failure_domain):
             raise UsageError(f"the node {member.name} already exists, at {existing.address}")
     if len({member.address for member in members.values()}) != len(members):

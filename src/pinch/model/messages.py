@@ -87,6 +87,9 @@ class Heartbeat(msgspec.Struct, frozen=True):
     task_failures: list[str] = []
     epoch: int = 0  # Of the node's placement.
     disk_space: DiskSpace = "low"
+    disk_bytes: int = 0  # The size of the data directory's file system.
+    capacity_bytes: int | None = None  # As the operator has stated it.
+    is_avoided: bool = False  # A publisher's report of the node has not expired.
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

@@ -12,6 +12,7 @@ REPLICA_COUNT = 2
 MIN_GROUP_COUNT = 256
 MAX_GROUP_COUNT = 16384
 MAX_NODE_COUNT = 2048
+UNREPORTED_CAPACITY = -1
 
 Name = Annotated[str, msgspec.Meta(pattern=rf"^{NAME_PATTERN}\Z")]
 Address = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9.:_\[\]-]{1,255}:[0-9]{1,5}\Z")]
@@ -27,6 +28,13 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     is_draining: bool = False
     machine_id: str = ""  # As the node has last reported it.
     is_full: bool = False  # It owns a group only if no node with space can.
+    # Its share of the groups. 0 if the node is from before capacities were recorded (model/capacity.py).
+    capacity_mebibytes: int = 0
+    is_avoided: bool = False  # A publisher has found it slow or unreachable. It is bypassed like a full one.
+
+    @property
+    def is_bypassed(self) -> bool:
+        return self.is_full or self.is_avoided
 
 
 class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):

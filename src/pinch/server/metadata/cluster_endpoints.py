@@ -8,6 +8,7 @@ from functools import partial
 from aiohttp import web
 from msgspec.structs import replace
 
+from pinch.common.errors import NotFoundError
 from pinch.common.transport.client import HttpClient
 from pinch.common.transport.server import (
     NAME,
@@ -37,6 +38,7 @@ from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import EpochFence
 
 AUDIT_TIMEOUT_SECONDS = 8
+MAX_AVOIDANCE_SECONDS = 600
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +77,7 @@ class ClusterEndpoints:
         return [
             web.get("/v1/placement", self._get_placement),
             web.get("/v1/replicas", self._list_replicas),
+            web.put(f"/v1/nodes/{NAME}/avoidance", self._avoid_node),
             *require_role("admin", *admin_routes),
         ]
 
@@ -107,6 +110,19 @@ class ClusterEndpoints:
             not has_audit_ended,
         )
         return create_response(replace(status, cache_nodes=self._caches.list_nodes()))
+
+    async def _avoid_node(self, request: web.Request) -> web.Response:
+        """Have new chunks bypass the node for the body's seconds. A false report costs only traffic."""
+        (claims := get_claims(request)).require_role("publish")
+        name, seconds = request.match_info["name"], await read_message(request, int)
+        placement = self._fence.placement
+        if name not in placement.member_indexes:
+            raise NotFoundError(f"the storage node {name!r} does not exist")
+        address = placement.members[placement.member_indexes[name]].address
+        seconds = min(seconds, MAX_AVOIDANCE_SECONDS)
+        await self._http.send_request(address, "PUT", "/v1/avoidance", seconds, timeout_seconds=5)
+        logger.warning("%s is slow or unreachable for a publisher", name, extra={"requester": claims.subject})
+        return create_response()
 
     async def _add_nodes(self, request: web.Request) -> web.Response:
         members = await read_message(request, list[Member], 1 << 20)

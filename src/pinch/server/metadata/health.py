@@ -52,7 +52,14 @@ def create_cluster_status(
         migrating_count,
         replicas,
         nodes,
-        _list_layout_warnings(placement, replicas),
+        [
+            *_list_layout_warnings(placement, replicas),
+            *(
+                f"new chunks bypass {member.name}, which a publisher has found slow or unreachable"
+                for member in placement.members
+                if member.is_avoided
+            ),
+        ],
         audit,
         is_audit_running=is_audit_running,
     )

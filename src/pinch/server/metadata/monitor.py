@@ -5,6 +5,7 @@ A wrong verdict costs repair traffic, never data, so the replicas need no leader
 
 import asyncio
 import logging
+import math
 import time
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
 from pinch.model.balancing import update_placement
+from pinch.model.capacity import update_capacities
 from pinch.model.messages import Heartbeat
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.topology import find_silent_machine, update_machine_ids
@@ -27,6 +29,7 @@ MAX_PROBES_PER_SECOND = 500
 SETTLING_INTERVAL_SECONDS = 10
 MIN_PROBE_TIMEOUT_SECONDS = 2
 MAX_PROBE_TIMEOUT_SECONDS = 5
+MAX_AVOIDED_FRACTION = 1 / 8  # A publisher whose own link is at fault would report every node.
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +46,18 @@ def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: 
 def is_member_full(member: Member, heartbeat: Heartbeat | None) -> bool:
     disk_space = heartbeat.disk_space if heartbeat else "low"
     return disk_space == "full" or (disk_space == "low" and member.is_full)
+
+
+def update_avoidance(members: list[Member], heartbeats: dict[str, Heartbeat]) -> list[Member]:
+    def is_reported(member: Member) -> bool:
+        """A replica that cannot reach the node must not undo the others' verdict."""
+        heartbeat = heartbeats.get(member.name)
+        return heartbeat.is_avoided if heartbeat else member.is_avoided and member.is_live
+
+    reported = [member for member in members if is_reported(member)]
+    reported.sort(key=lambda member: not member.is_avoided)
+    names = {member.name for member in reported[: math.ceil(MAX_AVOIDED_FRACTION * len(members))]}
+    return [replace(member, is_avoided=member.name in names) for member in members]
 
 
 class Monitor:
@@ -136,6 +151,7 @@ class Monitor:
         members = update_machine_ids(
             members, {name: item.machine_id for name, item in self.heartbeats.items() if item.machine_id}
         )
+        members = update_avoidance(update_capacities(members, self.heartbeats), self.heartbeats)
         settled_groups = {
             index
             for index in placement.migrating_groups

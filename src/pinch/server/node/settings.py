@@ -25,6 +25,7 @@ class Tuning(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     failure_timeout_seconds: Positive = 10
     disk_timeout_seconds: Positive = 15
     repair_bytes_per_second: Positive = 24 << 20
+    capacity_bytes: Annotated[int, msgspec.Meta(gt=0)] | None = None
     reconcile_interval_seconds: Positive = 3600
     revocation_interval_seconds: Positive = 10
     scrub_bytes_per_second: Positive = 16 << 20

@@ -61,11 +61,11 @@ def is_rebalancing(placement: Placement, group_index: int, member_index: int) ->
 
 
 def makes_third_copies(placement: Placement, group_index: int, member_index: int) -> bool:
-    """Return whether a full source and the newest owner will have two copies without this holder's."""
+    """Return whether a bypassed source and the newest owner will have two copies without this holder's."""
     group = placement.groups[group_index]
     sources = (placement.members[index] for index in group.sources)
     newest_owner = max(group.owners, key=lambda index: (group.owners[index], index))
-    return member_index != newest_owner and any(member.is_full and member.is_live for member in sources)
+    return member_index != newest_owner and any(member.is_bypassed and member.is_live for member in sources)
 
 
 @dataclass
@@ -121,7 +121,7 @@ class Reconciler:
         return Inventory({}, index in self._reconciled_groups, index not in self._damaged_groups)
 
     def create_heartbeat(self) -> Heartbeat:
-        placement = self._fence.placement
+        placement, usage = self._fence.placement, self._store.disk.usage
         quarantined_groups = [
             get_group_index(digest, len(placement.groups))
             for digest in self._store.list_quarantined_digests()
@@ -131,11 +131,13 @@ class Reconciler:
             len(placement.groups),
             self._reconciled_groups,
             sorted(self._damaged_groups),
-            self._store.disk.usage.free,
+            usage.free,
             sum(index in self._held_groups for index in quarantined_groups),
             self._queues[0].error or self._queues[1].error,
             task_failures=list_task_failures(),
             disk_space=get_disk_space(self._store.disk),
+            disk_bytes=usage.used + usage.free,
+            capacity_bytes=self._settings.tuning.capacity_bytes,
         )
 
     def create_missing_error(self, request: RangeRequest) -> PinchError:

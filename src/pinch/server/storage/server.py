@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import math
 import os
 import random
+import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -15,7 +17,7 @@ from pinch.common.system.linux import create_memory_file
 from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.revocations import RevocationFollower
-from pinch.common.transport.server import create_response, get_claims, get_integer_parameter
+from pinch.common.transport.server import create_response, get_claims, get_integer_parameter, read_message
 from pinch.common.transport.tasks import gather_all, repeat_forever
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.ownership import Placement
@@ -92,13 +94,26 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         revocations = RevocationFollower(metadata, verifier, list_peer_addresses)
         await revocations.fetch_missed_revocations()
 
+        avoided_until = -math.inf  # Monotonic.
+
+        async def record_avoidance(request: web.Request) -> web.Response:
+            """The node keeps a publisher's report, so that all replicas see it, and see it expire."""
+            nonlocal avoided_until
+            get_claims(request).require_role("node")
+            avoided_until = max(avoided_until, time.monotonic() + await read_message(request, float))
+            return create_response()
+
         async def get_heartbeat(request: web.Request) -> web.Response:
             get_claims(request).require_role("node")
             await fence.reach_epoch(get_integer_parameter(request, "epoch"))
             heartbeat = reconciler.create_heartbeat()
             return create_response(
                 replace(
-                    heartbeat, machine_id=machine_id, device_number=device_number, epoch=fence.placement.epoch
+                    heartbeat,
+                    machine_id=machine_id,
+                    device_number=device_number,
+                    epoch=fence.placement.epoch,
+                    is_avoided=time.monotonic() < avoided_until,
                 )
             )
 
@@ -136,6 +151,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             *RescueEndpoints(store, fence, metadata.http).get_routes(),
             *RevocationEndpoints(verifier, checkpoints).get_routes(),
             web.get("/v1/heartbeat", get_heartbeat),
+            web.put("/v1/avoidance", record_avoidance),
             web.get("/v1/map", get_cluster_map),
             web.get("/v1/checkpoint", get_checkpoint),
         ]

@@ -1,22 +1,28 @@
-"""Stores chunks on both of their owners, and follows the placement as nodes fail or fill."""
+"""Stores chunks on both of their owners, and follows the placement as nodes fail, fill or lag."""
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
+from dataclasses import dataclass, field
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.status import DiskFullError, StaleEpochError
 from pinch.common.transport.tasks import CoalescedCall, capture_error
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import Chunk, PublishRegistration
 from pinch.model.ownership import MAX_GROUP_COUNT, Group, Member, Placement
 from pinch.model.placement import get_group_index
 from pinch.server.storage.client import ChunkClient, fetch_placement
+from pinch.tools.publisher.stragglers import StragglerDetector
 
 PLACEMENT_CHECK_SECONDS = 2
 RETRY_DELAY_SECONDS = 0.25
+MIN_STRAGGLER_DELAY_SECONDS = 2
+MIN_AVOIDANCE_SECONDS = 20
 NODE_CONCURRENCY = 256
 REFERENCES_PER_OPERATION = 1024
 MAX_RECENT_CHUNK_COUNT = 1 << 14
@@ -41,6 +47,19 @@ def get_bucket_group(placement: Placement, bucket: int) -> Group:
     return placement.groups[bucket * len(placement.groups) // MAX_GROUP_COUNT]
 
 
+def _list_avoided_names(placement: Placement) -> set[str]:
+    return {member.name for member in placement.members if member.is_avoided}
+
+
+@dataclass
+class _Progress:
+    """Of one operation on the owners of some buckets."""
+
+    started_at: float = 0
+    durations: list[float] = field(default_factory=list)  # Of the nodes that have succeeded.
+    pending_names: set[str] = field(default_factory=set)
+
+
 class Uploader:
     def __init__(
         self, metadata: MetadataClient, registration: PublishRegistration, timeout_seconds: float
@@ -53,6 +72,10 @@ class Uploader:
         self._dataset_id = registration.dataset_id
         self._timeout_seconds = timeout_seconds
         self._recent_chunks: set[ChunkReference] = set()  # A chunk of zeros may recur a million times.
+        self._stragglers = StragglerDetector(
+            time.monotonic(), scale_timeout(MIN_STRAGGLER_DELAY_SECONDS), scale_timeout(timeout_seconds / 4)
+        )
+        self._reported_at: dict[str, float] = {}  # Monotonic, by node name.
 
     async def upload_chunks(self, chunks: Mapping[ChunkReference, Chunk]) -> int:
         """Write the chunks of which an owner has no valid copy, and return their size."""
@@ -119,7 +142,30 @@ class Uploader:
         self, buckets: Buckets, operation: NodeOperation, done: set[Confirmation]
     ) -> int:
         """Return an epoch in which `done` covers both owners of every bucket."""
+        progress = _Progress()
+        reporter = asyncio.create_task(self._report_stragglers(progress))
+        try:
+            return await self._retry_on_owners(buckets, operation, done, progress)
+        finally:
+            reporter.cancel()
 
+    async def _report_stragglers(self, progress: _Progress) -> None:
+        """The next placement then has substitutes for them."""
+        while True:
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+            now = time.monotonic()
+            for name in self._stragglers.find_stragglers(
+                progress.started_at, progress.durations, progress.pending_names, now
+            ):
+                if now - self._reported_at.get(name, -math.inf) > MIN_AVOIDANCE_SECONDS / 4:
+                    self._reported_at[name] = now
+                    seconds = max(MIN_AVOIDANCE_SECONDS, int(now - self._stragglers.started_at))
+                    path = f"/v1/nodes/{name}/avoidance"
+                    await capture_error(self._metadata.send_request("PUT", path, seconds, retry_seconds=0))
+
+    async def _retry_on_owners(
+        self, buckets: Buckets, operation: NodeOperation, done: set[Confirmation], progress: _Progress
+    ) -> int:
         async def apply_to_node(member: Member, pending: list[Confirmation], epoch: int) -> None:
             if not member.is_live:
                 raise UnavailableError(f"{member.name} is dead, and too few nodes are live to replace it")
@@ -139,6 +185,8 @@ class Uploader:
                             f"cannot store chunks on 2 nodes in different failure domains: {error}"
                         ) from None
                     done.update(confirmations)
+            progress.pending_names.discard(member.name)
+            progress.durations.append(time.monotonic() - progress.started_at)
 
         node_slots = asyncio.Semaphore(NODE_CONCURRENCY)
         deadline = None
@@ -150,11 +198,15 @@ class Uploader:
                     member = placement.members[index]
                     if (confirmation := (bucket, member.name, owner_epoch)) not in done:
                         pending.setdefault(member, []).append(confirmation)
+            names = {member.name for member in pending}
+            if not names <= progress.pending_names:  # A new owner is not late for the earlier attempts.
+                progress.started_at, progress.durations = time.monotonic(), []
+            progress.pending_names = names
             tasks = {
                 asyncio.create_task(capture_error(apply_to_node(member, items, placement.epoch))): member.name
                 for member, items in pending.items()
             }
-            errors = await self._wait_for_nodes(tasks)
+            errors = await self._wait_for_nodes(tasks, placement)
             if not errors:
                 return placement.epoch
             if error := next((error for error in errors if not isinstance(error, UnavailableError)), None):
@@ -170,8 +222,10 @@ class Uploader:
                     f"cannot store chunks on 2 nodes within {self._timeout_seconds:g} s: {errors[0]}"
                 )
 
-    async def _wait_for_nodes(self, tasks: dict[asyncio.Task[PinchError | None], str]) -> list[PinchError]:
-        """Return the errors. A silent node is abandoned as soon as the cluster declares it dead."""
+    async def _wait_for_nodes(
+        self, tasks: dict[asyncio.Task[PinchError | None], str], placement: Placement
+    ) -> list[PinchError]:
+        """Return the errors. A node is abandoned once it is dead, or avoided since `placement`."""
         errors: list[PinchError] = []
         silence_count = done_count = 0
         try:
@@ -186,9 +240,12 @@ class Uploader:
                         f"no node of the cluster has answered for {self._timeout_seconds:g} s"
                     )
                 live_names = {member.name for member in self.placement.members if member.is_live}
+                avoided_names = _list_avoided_names(self.placement) - _list_avoided_names(placement)
                 for task, name in tasks.items():
                     if name not in live_names and task.cancel():
                         errors.append(UnavailableError(f"{name} is dead"))
+                    elif name in avoided_names and task.cancel():
+                        errors.append(StaleEpochError(f"{name} is slow or unreachable"))
         finally:
             for task in tasks:
                 task.cancel()
