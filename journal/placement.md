@@ -55,3 +55,36 @@ two labels, held both replicas of some chunks, and cutting its power made them u
 - The balancer needs disjoint sets, since testing pairs would skip whole racks for each slot (see above). Nodes that share a
   machine, host or domain are merged transitively, and keys are dropped only while fewer than two sets remain.
   Assigning each machine to its most common domain balances better, but can put two nodes of one domain into a group.
+
+## Capacity
+
+Every node had an equal share, so five disks of 400 MiB and one of 100 were 36% used when the small one was full. Homes now follow weights: each group goes to the node that one more would fill the least,
+and groups move from the fullest node to any that stays less full, until none can. That is D'Hondt's method, which minimizes the highest level.
+
+| Question | Decision |
+|---|---|
+| Free space or size | Size. Free space changes with every publish and every move, so the weights would chase their own effect. `capacity_bytes` covers a disk with other files |
+| Several nodes on one disk | They divide it. A capacity is not updated while another node of the machine is silent, since that may share the disk, and device numbers change in a reboot |
+| An added node that has not started | It gets no group until it reports. With an average share first, a small disk would return groups to other nodes than they came from |
+| An earlier cluster | Its members have no capacity, and get one only when a node is added, one is stated or a disk is 70% full |
+| When homes are balanced | Only when a partition, a capacity or the set of candidates has changed. The old balancer never evened out the nodes of a domain that had more than half of them, so the first death after an upgrade would have moved data |
+
+Calculated from the placement, for disks of 1, 2 and 4 TB on 6 to 1,000 nodes, three seeds each: at least 90% is used when the first disk is full, and at most 1.1 times the necessary groups move (`test_capacity.py`).
+A running cluster with disks of 12, 24, 48 and 48 MiB takes 85% with no node full. A partition with over half of the capacity cannot be filled. Reads follow the data, so large disks get more of them.
+
+## Slow and unreachable nodes
+
+A publish failed after 135 s if it could not reach one node that the replicas reached, and took 8 times as long beside a node that received 8 Mbit/s.
+
+| Option | Result |
+|---|---|
+| Relay the writes through a replica | Not built. It helps only a cut link, and sends terabytes through the replicas |
+| A flag in the publish's registration | Not built. A killed publisher's registration stays |
+| An expiry time in the placement | Not built. It needs the replicas' clocks to agree |
+| **The node keeps the report in memory, and its heartbeats carry it** | Chosen. It then works like [a full disk](full-disks.md), whose safety argument applies unchanged, and a node that the replica cannot reach is left to the failure detector |
+
+A node is late by whatever it takes beyond twice the others' time and 0.5 s. It is reported once that adds up to 2 s and a quarter of the publish's time, or reaches a quarter of `--timeout` at once. A fixed threshold would be wrong for
+a publish of hours: after each stall of a disk, it would send that node's chunks again, and have the node hash all of them when it returns. A report lasts as long as the publish has, from 20 s to 10 minutes.
+
+- **A failure on the way:** a report to a paused node waited in its socket, and took effect when the node resumed. The replica now probes first.
+- Detection, the next probe and the publisher's next poll take 4 to 5 s together by their intervals, so a short publish misses the target of 1.5 times. A node with a slow link was not timed.

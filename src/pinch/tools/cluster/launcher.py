@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
+import shutil
 import signal
 import subprocess
 import time
@@ -214,9 +215,18 @@ async def _wait_until_ready(
     while True:
         try:
             if new_nodes := [node for node in nodes if node.role == "storage" and not node.is_registered]:
-                machine_id = read_machine_id()
+                # The nodes will report the same, so the placement does not change again.
+                machine_id, usage = read_machine_id(), shutil.disk_usage(directory)
+                capacity = ((usage.used + usage.free) >> 20) // sum(node.role == "storage" for node in nodes)
                 members = [
-                    Member(node.name, node.address, node.name, is_live=True, machine_id=machine_id)
+                    Member(
+                        node.name,
+                        node.address,
+                        node.name,
+                        is_live=True,
+                        machine_id=machine_id,
+                        capacity_mebibytes=capacity,
+                    )
                     for node in new_nodes
                 ]
                 # A replica drops the request at its deadline, and placing many nodes takes seconds.
