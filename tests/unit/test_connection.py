@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import hashlib
 import random
 import socket
 import ssl
+import termios
 
 import pytest
 
@@ -214,3 +216,33 @@ async def test_response_may_overtake_only_pending_requests(is_bulk, skip_count):
         assert results == [(200, b"a"), (200, b"b"), (200, b"c")]
     else:
         assert all(isinstance(result, ResponseError) for result in results)
+
+
+async def test_bytes_below_the_watermark_are_not_silence(is_bulk):
+    body, may_continue = bytes(1 << 20), asyncio.Semaphore(0)
+    data = format_response(body)
+
+    async def answer_request(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        for part in data[:1000], data[1000:2000], data[2000:]:
+            writer.write(part)
+            await may_continue.acquire()
+
+    async with serve(create_node_context(), answer_request) as port:
+        client = Connection(f"node0:{port}", CLIENT_CONTEXT, is_bulk=is_bulk)
+        response = BufferedResponse(len(body))
+        response.is_deferrable = True
+        client.send("GET", "/", "token", None, response)
+        while not client.received_bytes:
+            await asyncio.sleep(0.001)
+        may_continue.release()
+        while not any(fcntl.ioctl(client._socket.fileno(), termios.FIONREAD, bytes(4))):
+            await asyncio.sleep(0.001)
+        assert client.received_bytes == 1000
+        assert client.measure_silence(client.last_activity + 5) == 0
+        while client.received_bytes < 2000:
+            await asyncio.sleep(0.001)
+        assert client.measure_silence(client.last_activity + 5) == pytest.approx(5)
+        may_continue.release()
+        assert await response.future == (200, body)
+        client.close("closed")

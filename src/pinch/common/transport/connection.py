@@ -7,10 +7,12 @@ keeps over 256 KiB for every connection.
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import socket
 import ssl
 import sys
+import termios
 import threading
 import time
 from collections import deque
@@ -33,7 +35,10 @@ MAX_HEAD_BYTES = 16 << 10
 TLS_RECORD_BYTES = 16 << 10
 HEAD_READ_BYTES = 4 << 10  # What follows a head in this buffer is copied to the handler.
 MAX_READ_BYTES = 320 << 10  # A handler gets the bytes while they are in the CPU's cache.
-BYTES_PER_EVENT = 512 << 10
+BYTES_PER_EVENT = 1 << 20
+MIN_WATERMARK_BYTES = 64 << 10
+MAX_WATERMARK_BYTES = 512 << 10
+MAX_DEFERRAL_SECONDS = 0.01
 TCP_INFO_MIN_RTT = slice(148, 152)  # In microseconds.
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
@@ -48,6 +53,8 @@ class ResponseHandler(Protocol):
 
     `start` and `receive` may raise ResponseError to close the connection.
     """
+
+    is_deferrable: bool  # Whether parts may wait in the kernel until there are more, or `measure_silence`.
 
     def start(self, head: "Head") -> None: ...
 
@@ -135,7 +142,7 @@ class Connection:
         )  # Inside OpenSSL, where epoll misses it.
         self._handshake_lock = threading.Lock()  # Keeps the descriptor open while a thread uses it.
         self._unsent = bytearray()
-        self._head_buffer = memoryview(bytearray(HEAD_READ_BYTES))
+        self._watermark_bytes = 1
         self._partial_head = b""
         self._body_bytes = 0  # What remains of the current body. 0 while a head is expected.
         self._connecting = self._loop.create_task(self._connect(tls_context, fingerprint, get_socket))
@@ -164,6 +171,15 @@ class Connection:
         if self.is_connected and self._socket is not None:
             with contextlib.suppress(OSError):
                 del self._unsent[: self._socket.send(self._unsent)]
+
+    def measure_silence(self, now: float) -> float:
+        """Return the seconds since anything arrived. Call it regularly while a handler is deferrable."""
+        is_overdue = self._watermark_bytes > 1 and now - self.last_activity > MAX_DEFERRAL_SECONDS
+        if is_overdue and self._socket is not None:
+            self._set_watermark(1)
+            if any(fcntl.ioctl(self._socket.fileno(), termios.FIONREAD, bytes(4))):
+                self.last_activity = now
+        return now - self.last_activity
 
     async def wait_until_settled(self) -> None:
         """Wait until the connection is established or closed."""
@@ -246,7 +262,7 @@ class Connection:
                 if self._body_bytes:
                     view = self.handlers[0].get_buffer()[: min(self._body_bytes, MAX_READ_BYTES)]
                 else:
-                    view = self._head_buffer
+                    view = memoryview(bytearray(HEAD_READ_BYTES))
                 if not (count := connection.recv_into(view)):
                     raise ResponseError("connection closed")
                 total_bytes += count
@@ -255,7 +271,8 @@ class Connection:
                 else:
                     self._consume_data(self._partial_head + view[:count])
                 # After a short read the socket is probably empty, and epoll reports it if it is not.
-                is_short = count < len(view) and count != TLS_RECORD_BYTES  # `ssl` returns single records.
+                # `ssl` returns one record at a time.
+                is_short = count < min(len(view), MAX_READ_BYTES // 2) and count != TLS_RECORD_BYTES
                 is_drained = is_short or total_bytes >= BYTES_PER_EVENT or not self.handlers
                 if self.is_closed or (is_drained and not self._has_pending_input()):
                     break
@@ -266,6 +283,17 @@ class Connection:
         self.received_bytes += total_bytes
         if total_bytes and self._status == 200:
             self.last_data_time = self.last_activity
+        if self.is_connected:
+            # OpenSSL may already hold a part of one record of the body.
+            due_bytes = min(self._body_bytes - 2 * TLS_RECORD_BYTES, MAX_WATERMARK_BYTES)
+            is_deferred = due_bytes >= MIN_WATERMARK_BYTES and self.handlers[0].is_deferrable
+            self._set_watermark(due_bytes if is_deferred else 1)
+
+    def _set_watermark(self, byte_count: int) -> None:
+        """Let epoll wait for `byte_count` bytes, since a wake-up costs as much as receiving 64 KiB."""
+        if byte_count != self._watermark_bytes and self._socket is not None:
+            self._watermark_bytes = byte_count
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def _advance_body(self, byte_count: int) -> None:
         self._body_bytes -= byte_count
@@ -309,6 +337,8 @@ class Connection:
 
 class BufferedResponse:
     """Collects a body of at most `max_bytes`. `future` gives (status, body), or raises ResponseError."""
+
+    is_deferrable = False
 
     def __init__(self, max_bytes: int) -> None:
         self.future: asyncio.Future[tuple[int, bytes]] = asyncio.get_running_loop().create_future()

@@ -72,7 +72,7 @@ class SourcePool:
         """Return each connection that owes a response, with the seconds since it last received anything."""
         now = time.monotonic()
         return [
-            (source, connection, now - connection.last_activity)
+            (source, connection, connection.measure_silence(now))
             for source, connection in self._connections.items()
             if connection.handlers
         ]

@@ -68,7 +68,7 @@ def convert_context(source: ssl.SSLContext) -> Any:
     """Return an SSL_CTX for TLS 1.3 that trusts what `source` trusts."""
     context = ffi.gc(check_result(lib.SSL_CTX_new(lib.TLS_client_method())), lib.SSL_CTX_free)
     check_result(lib.SSL_CTX_set_min_proto_version(context, lib.TLS1_3_VERSION))
-    lib.SSL_CTX_set_mode(context, lib.SSL_MODE_RELEASE_BUFFERS)
+    lib.SSL_CTX_set_mode(context, lib.SSL_MODE_RELEASE_BUFFERS)  # It costs 3% and saves 20 kB a connection.
     if source.verify_mode != ssl.CERT_NONE:
         lib.SSL_CTX_set_verify(context, lib.SSL_VERIFY_PEER, ffi.NULL)
     store = lib.SSL_CTX_get_cert_store(context)
@@ -88,7 +88,7 @@ class TlsSocket:
 
     def __init__(self, connection: socket.socket, context: ssl.SSLContext, host: str) -> None:
         self._connection = connection
-        self.fileno, self.close = connection.fileno, connection.close
+        self.fileno, self.close, self.setsockopt = connection.fileno, connection.close, connection.setsockopt
         self._session = ffi.gc(check_result(lib.SSL_new(convert_context(context))), lib.SSL_free)
         self._output_bio = check_result(lib.BIO_new(lib.BIO_s_mem()))
         self._input_data = b""  # Of the handshake. OpenSSL has only a pointer to it.

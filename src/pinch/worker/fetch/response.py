@@ -109,6 +109,7 @@ class RangeResponse:
         self._connection = connection
         self._request = request
         self._on_outcome = on_outcome
+        self.is_deferrable = request.is_prefetch
         self._outcome = Outcome()
         self._offset = request.first_block * BLOCK_BYTES  # In the chunk, of the next byte after the table.
         self._prefix = bytearray()  # The block table, or the body of an error.
