@@ -1,4 +1,3 @@
-import io
 import os
 
 import pytest
@@ -7,12 +6,12 @@ from pinch.worker.mount.fuse import polling
 
 
 @pytest.mark.parametrize(
-    "cpu_count, yield_seconds, low_share, high_share",
-    [(2, 0.0001, 0, 0), (8, 0.0001, 0.9, 1), (8, 0.001, 0, 0.01)],
-    ids=["few CPUs", "idle CPU", "preempted"],
+    "cpu_count, busy_count, yield_seconds, low_share, high_share",
+    [(2, 0, 0.0001, 0, 0), (4, 2, 0.0001, 0.9, 1), (4, 3, 0.0001, 0, 0), (8, 2, 0.001, 0, 0.01)],
+    ids=["few CPUs", "idle CPU", "busy CPUs", "preempted"],
 )
 def test_polling_uses_only_a_cpu_that_nothing_else_needs(
-    monkeypatch, cpu_count, yield_seconds, low_share, high_share
+    monkeypatch, cpu_count, busy_count, yield_seconds, low_share, high_share
 ):
     """On a simulated clock, each request arrives 2 ms after the last."""
     now = arrival_time = polled_seconds = 0.0
@@ -36,7 +35,9 @@ def test_polling_uses_only_a_cpu_that_nothing_else_needs(
 
     monkeypatch.setattr(polling, "count_usable_cpus", lambda: cpu_count)
     monkeypatch.setattr(polling, "monotonic", lambda: now)
-    monkeypatch.setattr(polling, "open", lambda *_, **__: io.BytesIO(b"0 0 0 1/100 1"), raising=False)
+    monkeypatch.setattr(
+        polling, "read_idle_seconds", lambda _: (cpu_count - busy_count) * now - polled_seconds
+    )
     monkeypatch.setattr(polling.select, "poll", SimulatedPoll)
     monkeypatch.setattr(os, "sched_yield", yield_cpu)
     monkeypatch.setattr(os, "readv", read_request)
@@ -45,3 +46,7 @@ def test_polling_uses_only_a_cpu_that_nothing_else_needs(
         arrival_time = now + 0.002
         assert reader.read_request([]) == 40
     assert low_share <= round(polled_seconds / now, 3) <= high_share
+
+
+def test_idle_time_is_that_of_the_given_cpus():
+    assert polling.read_idle_seconds(set()) == 0 < polling.read_idle_seconds(os.sched_getaffinity(0))
