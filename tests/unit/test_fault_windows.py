@@ -17,9 +17,10 @@ def touch_pages(windows, ranges):
     resident, fault_count = set(), 0
     for page in (page for pages in ranges for page in pages):
         if page not in resident:
-            run, start = windows.choose_window(page * PAGESIZE)
-            assert 0 <= start <= page * PAGESIZE < run.window_end
-            resident.update(range(start // PAGESIZE, run.window_end // PAGESIZE))
+            extent, start, end = windows.choose_window(page * PAGESIZE)
+            assert 0 <= start <= page * PAGESIZE < end
+            windows.confirm_window(extent, start, end)
+            resident.update(range(start // PAGESIZE, end // PAGESIZE))
             fault_count += 1
     return fault_count / len(ranges), len(resident) / len({page for pages in ranges for page in pages})
 
@@ -55,6 +56,16 @@ def test_scans_get_large_windows(pages, max_fault_count):
 def test_interleaved_scans_get_large_windows():
     pages = [start + page for page in range(10_000) for start in range(0, 400_000, 100_000)]
     assert touch_pages(FaultWindows(), [pages])[0] < 500
+
+
+def test_rows_that_are_read_in_turn_get_growing_windows():
+    """Each of 384 rows of 1 MB is read in 50 pieces."""
+    pieces = [
+        range(row * 300 + start, row * 300 + start + 5) for start in range(0, 250, 5) for row in range(384)
+    ]
+    fault_ratio, page_ratio = touch_pages(FaultWindows(), pieces)
+    assert fault_ratio < 0.45
+    assert page_ratio < 1.2
 
 
 def test_reader_that_skips_pages_and_returns_for_them_gets_whole_runs():

@@ -3,9 +3,11 @@
 Every process imports this module, so it imports ctypes only where it is used.
 """
 
+import contextlib
 import functools
 import mmap
 import os
+import struct
 from collections.abc import Callable
 
 F_GET_SEALS = 1034
@@ -20,6 +22,11 @@ _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 36, 38
 _CAP_SETGID, _CAP_SETUID = 6, 7
 # The same on every architecture that Python supports, except MIPS.
 _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
+_SYS_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
+# size, policy, flags, nice, priority, runtime in nanoseconds, deadline, period
+_SCHED_ATTR = struct.Struct("IIQiIQQQ")
+_SCHED_FLAG_RESET_ON_FORK = 1
+_SHORT_SLICE_NANOSECONDS = 300_000
 
 
 def create_memory_file(name: str) -> int:
@@ -45,6 +52,18 @@ def set_parent_death_signal(signal_number: int) -> None:
 
 def set_process_name(name: str) -> None:
     _call_libc("prctl", _PR_SET_NAME, name.encode())
+
+
+def request_short_time_slice() -> None:
+    """Let the calling thread preempt others when it wakes up, since Linux 6.12 (journal/mount-reads.md).
+
+    Its share of the CPU stays the same. The threads and processes that it starts get the default slice.
+    """
+    number = _SYS_SCHED_SETATTR.get(os.uname().machine)
+    with contextlib.suppress(OSError):  # A sandbox may forbid these calls.
+        if number and os.sched_getscheduler(0) == os.SCHED_OTHER and (niceness := os.nice(0)) >= 0:
+            fields = (os.SCHED_OTHER, _SCHED_FLAG_RESET_ON_FORK, niceness, 0, _SHORT_SLICE_NANOSECONDS, 0, 0)
+            _call_libc("syscall", number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *fields), 0)
 
 
 def become_subreaper() -> None:

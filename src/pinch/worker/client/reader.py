@@ -116,11 +116,14 @@ class AgentClient:
     ) -> Result | None:
         result = self.arena.copy_range(file_id, offset, length, copy)
         if result is not None:
-            state = self.get_thread_state()
-            stream = stream or state.stream
-            if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
-                state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
+            self.record_hit(file_id, offset, length, stream)
         return result
+
+    def record_hit(self, file_id: int, offset: int, length: int, stream: int) -> None:
+        state = self.get_thread_state()
+        stream = stream or state.stream
+        if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
+            state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
 
     def read_piece(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
@@ -258,6 +261,20 @@ class VersionReader:
             if length > 0
             else None
         )
+
+    def peek(self, file: File, offset: int, length: int) -> bytes | None:
+        """Like `read_if_cached`, but record no access, and return None for an inline file."""
+        length = min(length, file.entry.size - offset)
+        self.client.check_run()
+        return self.client.arena.copy_range(self._file_id_base + file.ordinal, offset, length, join_pieces)
+
+    def count_cached_bytes(self, file: File, offset: int, length: int) -> int:
+        """Return the length of the cached prefix of a range within the file."""
+        return self.client.arena.count_cached_bytes(self._file_id_base + file.ordinal, offset, length)
+
+    def record_read(self, file: File, offset: int, length: int, stream: int) -> None:
+        """Record an access to cached bytes that the caller gets with `peek`."""
+        self.client.record_hit(self._file_id_base + file.ordinal, offset, length, stream)
 
     def read_into(self, file: File, offset: int, destination: memoryview, stream: int = 0) -> int:
         client = self.client

@@ -11,6 +11,7 @@ from pinch.common.system.procfs import read_process_file
 from pinch.worker.mount.fuse.kernel import OperationError
 
 MAX_LISTING_COUNT = 8
+PF_EXITING = 4
 SHELL_NAMES = frozenset({"ash", "bash", "csh", "dash", "fish", "ksh", "sh", "tcsh", "zsh"})
 
 ProcessTable = dict[int, tuple[int, int]]  # The start time and the `hash_image` value, by process ID.
@@ -122,6 +123,16 @@ def get_pending_signals(thread_id: int) -> tuple[int, int]:
 def has_fatal_signal(thread_id: int) -> bool:
     """The kernel turns a fatal signal into SIGKILL, unless it dumps core, like SIGQUIT."""
     return bool(get_pending_signals(thread_id)[1] & (1 << signal.SIGKILL - 1 | 1 << signal.SIGQUIT - 1))
+
+
+def is_exiting(pid: int) -> bool:
+    """Whether all threads of the process have begun to exit. The last waits for their asynchronous reads."""
+    try:
+        thread_ids = os.listdir(f"/proc/{pid}/task")
+    except OSError:
+        return False
+    statuses = [read_process_file(int(name), "stat").rpartition(b")")[2].split() for name in thread_ids]
+    return all(fields and int(fields[6]) & PF_EXITING for fields in statuses)
 
 
 def describe_processes(pids: Iterable[int]) -> str:

@@ -1,8 +1,8 @@
 """Chooses the range to read for a page fault, from the earlier faults in the file (journal/mount.md).
 
-A *run* is a contiguous range that the reader touches. A fault that starts a run reads the estimated length of
-a run, and a fault next to an earlier window continues its run. Too long an estimate causes no fault, so it
-shrinks until about one run in five needs a continuation.
+An *extent* is a contiguous range that the reader touches. A fault that starts one reads the estimated length
+of an extent, and a fault next to an earlier window continues its extent. Too long an estimate causes no
+fault, so it shrinks until about one extent in five needs a continuation.
 """
 
 import copy
@@ -14,85 +14,98 @@ from pinch.model.digest import BLOCK_BYTES
 
 MIN_WINDOW_BYTES = 16 << 10
 INITIAL_ESTIMATE_BYTES = 32 << 10
-MAX_ESTIMATE_BYTES = 1 << 20
-MAX_WINDOW_BYTES = 2 << 20
+MAX_WINDOW_BYTES = 1 << 20
 MAX_BACKWARD_BYTES = 128 << 10
-# Runs shorter than MIN_WINDOW_BYTES get an aligned window. It serves nearby lookups from the same block.
+# Extents shorter than MIN_WINDOW_BYTES get an aligned window. It serves nearby lookups from the same block.
 ALIGNED_WINDOW_BYTES = BLOCK_BYTES // 2
-MAX_RUN_COUNT = 16
-# A continuation reads this share of the run so far, which bounds the unused bytes at its end.
+MAX_RECENT_COUNT = 16
+# The rows of a transposed array are read in turn. A fault continues such an extent only at its exact end.
+MAX_SUSPENDED_COUNT = 2048
+MAX_SUSPENDED_WINDOW_BYTES = 32 << 20  # The windows of all suspended extents together.
+# A continuation reads this share of the extent so far, which bounds the unused bytes at its end.
 CONTINUATION_SHARE = 1 / 4
-# The estimate shrinks at each new run, and grows when a run outlasts it. Both accelerate while they repeat.
+# The estimate shrinks at each new extent, and grows when one outlasts it. Both accelerate while they repeat.
 MIN_DECREASE, MIN_INCREASE, MAX_CHANGE = 1 / 256, 5 / 256, 1 / 2
 DECREASE_ACCELERATION, INCREASE_ACCELERATION = 9 / 8, 2
 
 
 @dataclass(slots=True)
-class Run:
+class FaultExtent:
     start: int
     end: int
     estimated_end: int
-    window_start: int  # Of the newest window.
-    window_end: int
-
-    def trim_window(self, start: int, end: int) -> None:
-        """Record that only this part of the newest window has been read."""
-        if self.window_start == self.start and self.window_end < self.end:
-            self.start = start
-        else:
-            self.end = end
-        self.window_start, self.window_end = start, end
+    recorded: range = range(0)  # The offsets of the newest window that has been confirmed.
 
 
 class FaultWindows:
     def __init__(self) -> None:
+        self.fault_count = 0
         self._estimate_bytes: float = INITIAL_ESTIMATE_BYTES
         self._decrease, self._increase = MIN_DECREASE, MAX_CHANGE
-        self._has_increased = True  # Since the last new run.
-        self._runs: deque[Run] = deque(maxlen=MAX_RUN_COUNT)  # Newest first.
+        self._has_increased = True  # Since the last new extent.
+        self._recent: deque[FaultExtent] = deque()  # Newest first.
+        # The starts of older extents by `id(self)` and end. All copies share it, which bounds its memory.
+        self._suspended: dict[tuple[int, int], int] = {}
 
     def copy_estimate(self) -> "FaultWindows":
         """Return the state for another file, which the reader probably treats like this one."""
         windows = copy.copy(self)
-        windows._runs = deque(maxlen=MAX_RUN_COUNT)
+        windows.fault_count, windows._recent = 0, deque()
         return windows
 
-    def choose_window(self, offset: int) -> tuple[Run, int]:
-        """Return the run of the fault at `offset`, whose window contains it, and where to start reading."""
-        for index, run in enumerate(self._runs):
-            if run.window_start <= offset < run.window_end:  # The reader has overtaken the readahead.
-                return run, offset
-            if run.start - BLOCK_BYTES < offset < run.start or run.end <= offset < run.end + BLOCK_BYTES:
-                del self._runs[index]
-                self._continue_run(run, offset)
-                break
+    def choose_window(self, offset: int) -> tuple[FaultExtent, int, int]:
+        """Return the extent of the fault at `offset`, and the start and the end of the range to read."""
+        self.fault_count += 1
+        for index, extent in enumerate(self._recent):
+            if extent.start - BLOCK_BYTES < offset < extent.end + BLOCK_BYTES:
+                if offset in extent.recorded:  # The reader has overtaken the readahead.
+                    return extent, offset, extent.recorded.stop
+                if not extent.start <= offset < extent.end:
+                    del self._recent[index]
+                    start, end = self._continue_extent(extent, offset)
+                    break
         else:
-            run = self._start_run(offset)
-        self._runs.appendleft(run)
-        return run, run.window_start
+            extent, start, end = self._resume_extent(offset) or self._start_extent(offset)
+            if len(self._recent) >= MAX_RECENT_COUNT:
+                self._suspend_extent(self._recent.pop())
+        self._recent.appendleft(extent)
+        return extent, start, end
 
-    def _start_run(self, offset: int) -> Run:
+    def confirm_window(self, extent: FaultExtent, start: int, end: int) -> None:
+        """Record the part of a new window that is being read."""
+        extent.start, extent.end = min(extent.start, start), max(extent.end, end)
+        extent.recorded = range(start, end)
+
+    def _start_extent(self, offset: int) -> tuple[FaultExtent, int, int]:
         self._decrease_estimate()
         if self._estimate_bytes > MIN_WINDOW_BYTES:
             start, length = offset, round_to_pages(self._estimate_bytes)
         else:
             length = round_to_pages(ALIGNED_WINDOW_BYTES)
             start = offset - offset % length
-        return Run(start, start + length, start + length, start, start + length)
+        return FaultExtent(offset, offset, start + length), start, start + length
 
-    def _continue_run(self, run: Run, offset: int) -> None:
-        length = round_to_pages(
-            min(max((run.end - run.start) * CONTINUATION_SHARE, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES)
-        )
-        if offset < run.start:
-            run.window_end = offset + mmap.PAGESIZE
-            run.start = run.window_start = max(run.window_end - min(length, MAX_BACKWARD_BYTES), 0)
-            return
-        if run.end <= run.estimated_end <= offset:
+    def _continue_extent(self, extent: FaultExtent, offset: int) -> tuple[int, int]:
+        length = get_continuation_bytes(extent, MAX_WINDOW_BYTES)
+        if offset < extent.start:
+            end = offset + mmap.PAGESIZE
+            return max(end - min(length, MAX_BACKWARD_BYTES), 0), end
+        if extent.end <= extent.estimated_end <= offset:
             self._increase_estimate()
         # The skipped pages add no block, and a strided reader returns for them in its next pass.
-        run.window_start = run.end
-        run.end = run.window_end = run.estimated_end if offset < run.estimated_end else offset + length
+        return extent.end, extent.estimated_end if offset < extent.estimated_end else offset + length
+
+    def _suspend_extent(self, extent: FaultExtent) -> None:
+        if len(self._suspended) >= MAX_SUSPENDED_COUNT:
+            self._suspended.clear()
+        self._suspended[id(self), extent.end] = extent.start
+
+    def _resume_extent(self, offset: int) -> tuple[FaultExtent, int, int] | None:
+        if (start := self._suspended.pop((id(self), offset), None)) is None:
+            return None
+        extent = FaultExtent(start, offset, start)
+        max_bytes = min(MAX_SUSPENDED_WINDOW_BYTES // (len(self._suspended) + 1), MAX_WINDOW_BYTES)
+        return extent, offset, offset + get_continuation_bytes(extent, max_bytes)
 
     def _decrease_estimate(self) -> None:
         self._estimate_bytes = max(self._estimate_bytes * (1 - self._decrease), MIN_WINDOW_BYTES)
@@ -102,9 +115,15 @@ class FaultWindows:
         self._has_increased = False
 
     def _increase_estimate(self) -> None:
-        self._estimate_bytes = min(self._estimate_bytes * (1 + self._increase), MAX_ESTIMATE_BYTES)
+        self._estimate_bytes = min(self._estimate_bytes * (1 + self._increase), MAX_WINDOW_BYTES)
         self._increase = min(self._increase * INCREASE_ACCELERATION, MAX_CHANGE)
         self._decrease, self._has_increased = MIN_DECREASE, True
+
+
+def get_continuation_bytes(extent: FaultExtent, max_bytes: int) -> int:
+    return round_to_pages(
+        min(max((extent.end - extent.start) * CONTINUATION_SHARE, MIN_WINDOW_BYTES), max_bytes)
+    )
 
 
 def round_to_pages(length: float) -> int:

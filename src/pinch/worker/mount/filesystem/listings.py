@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.filesystem.attributes import get_version_ctime, pack_directory_entry, pack_entry
+from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.overlay.nodes import Node
 
@@ -21,14 +22,14 @@ class Listings:
         self,
         reader: VersionReader,
         nodes: dict[int, Node],
-        get_file: Callable[[int], File],
+        files: FileTable,
         check_run: Callable[[], None],
     ) -> None:
         self._reader = reader
         self._check_run = check_run
         self._ctime_ns = get_version_ctime(reader.version)
         self._nodes = nodes
-        self._get_file = get_file
+        self._files = files
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals
         )
@@ -55,9 +56,9 @@ class Listings:
     ) -> Iterator[tuple[bytes, File | Node | None]]:
         """Yield one name for each offset from `offset` on, with None if that entry is deleted."""
         manifest, node = self._reader.manifest, self._nodes.get(node_id)
-        source = node.source if node else self._get_file(node_id)
+        source = node.source if node else self._files.get_file(node_id)
         if offset < 2:
-            directory: File | Node = node or self._get_file(node_id)
+            directory: File | Node = node or self._files.get_file(node_id)
             if isinstance(directory, File):
                 parent: File | Node | None = manifest.find_file(directory.path.rpartition(b"/")[0])
             else:
@@ -92,4 +93,6 @@ class Listings:
             if len(reply) + len(record) > size:
                 break
             reply += record
+            if isinstance(file, File):
+                self._files.add_file(file)
         return bytes(reply)

@@ -15,13 +15,14 @@ from pinch.worker.mount.filesystem.attributes import (
     pack_attributes_reply,
     pack_entry,
 )
+from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.listings import Listings
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.reads import ReadOperation
 from pinch.worker.mount.filesystem.replies import MAX_READ_BYTES
 from pinch.worker.mount.filesystem.writes import (
+    CACHED_FLAGS,
     COUNTED_HANDLE,
-    CREATED_FILE_FLAGS,
     WRITABLE_HANDLE,
     WriteOperations,
 )
@@ -33,7 +34,6 @@ from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID
 MAX_WRITE_BYTES = 256 << 10
 # The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.
 READAHEAD_BYTES = 32 << 10
-FILE_CACHE_SIZE = 1024
 
 
 class Operations:
@@ -43,6 +43,7 @@ class Operations:
         self,
         reader: VersionReader,
         writes: WriteOperations,
+        files: FileTable,
         threads: LeaderPool,
         readahead: Readahead,
         allows_direct_io: bool,
@@ -52,11 +53,11 @@ class Operations:
         self._writes = writes
         self._nodes = writes.overlay.nodes
         self._allows_direct_io = allows_direct_io
-        self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
-        self._reads = ReadOperation(reader, writes, self._get_file, threads, readahead)
+        self._open_flags = CACHED_FLAGS
+        self._reads = ReadOperation(reader, writes, files, threads, readahead)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
-        self._files: dict[int, File] = {}
-        listings = Listings(reader, self._nodes, self._get_file, self._check_run)
+        self._files = files
+        listings = Listings(reader, self._nodes, files, self._check_run)
         self.table: dict[int, Operation] = {
             **writes.table,
             Opcode.INIT: self._initialize,
@@ -80,25 +81,13 @@ class Operations:
     def _check_run(self) -> None:
         self._reader.client.check_run()
 
-    def _get_file(self, node_id: int) -> File:
-        if file := self._files.get(node_id):
-            return file
-        file = self._reader.manifest.get_file(node_id - 1)
-        assert file is not None
-        return self._remember_file(file)
-
-    def _remember_file(self, file: File) -> File:
-        if len(self._files) >= FILE_CACHE_SIZE:
-            self._files.clear()
-        self._files[file.ordinal + 1] = file
-        return file
-
     def _initialize(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         _, minor, max_readahead, offered = kernel.INIT_IN.unpack_from(arguments)
         if offered & kernel.FUSE_INIT_EXT:
             offered |= kernel.INIT_FLAGS2.unpack_from(arguments, kernel.INIT_IN.size)[0] << 32
         flags = (
             kernel.FUSE_ASYNC_READ
+            | kernel.FUSE_ASYNC_DIO  # The reads of libaio and io_uring overlap.
             | kernel.FUSE_BIG_WRITES
             | kernel.FUSE_PARALLEL_DIROPS
             | kernel.FUSE_MAX_PAGES
@@ -134,18 +123,21 @@ class Operations:
         if directory := self._nodes.get(node_id):
             file = self._writes.overlay.find_child(directory, name)
         else:
-            file = self._reader.manifest.find_file(join_path(self._get_file(node_id).path, name))
-        return pack_entry(self._remember_file(file) if isinstance(file, File) else file, self._ctime_ns)
+            file = self._reader.manifest.find_file(join_path(self._files.get_file(node_id).path, name))
+        if isinstance(file, File):
+            self._files.add_file(file)
+        return pack_entry(file, self._ctime_ns)
 
     def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         if node_id != ROOT_NODE_ID:  # `df` must not make a mount in the background start an agent.
             self._check_run()
-        return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id), self._ctime_ns)
+        file = self._nodes.get(node_id) or self._files.get_attributes(node_id)
+        return pack_attributes_reply(file, self._ctime_ns)
 
     def _check_access(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         """Report what the kernel enforces: only a file with an execute bit can be run."""
         if kernel.ACCESS_IN.unpack_from(arguments)[0] & os.X_OK:
-            mode = get_mode(self._nodes.get(node_id) or self._get_file(node_id))
+            mode = get_mode(self._nodes.get(node_id) or self._files.get_attributes(node_id))
             if not (stat.S_ISDIR(mode) or mode & 0o111):
                 raise OperationError(errno.EACCES)
         return b""
@@ -154,16 +146,19 @@ class Operations:
         self._check_run()
         if node_id >= FIRST_CREATED_NODE_ID:
             return self._writes.read_link(node_id)
-        return self._get_file(node_id).entry.content
+        return self._files.get_file(node_id).entry.content
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._check_run()
         is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
         if node_id not in self._nodes and not is_writable:
-            return kernel.OPEN_OUT.pack(0, self._open_flags)
+            # Each `mmap` of a handle with direct I/O drops the file's pages, also those of other mappings.
+            return kernel.OPEN_OUT.pack(
+                0, CACHED_FLAGS if self._reads.is_mapped(node_id) else self._open_flags
+            )
         self._writes.open_file(node_id, is_writable)
         # A direct write bypasses the pages of a shared mapping, whose writeback would then overwrite it.
-        flags = CREATED_FILE_FLAGS if is_writable or node_id >= FIRST_CREATED_NODE_ID else self._open_flags
+        flags = CACHED_FLAGS if is_writable or node_id >= FIRST_CREATED_NODE_ID else self._open_flags
         return kernel.OPEN_OUT.pack(WRITABLE_HANDLE if is_writable else COUNTED_HANDLE, flags)
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:

@@ -1,4 +1,4 @@
-"""Fills the kernel's page cache around a page fault (journal/mount.md).
+"""Fills the kernel's page cache (journal/mount.md, journal/mount-reads.md).
 
 The server opens the file through its own mount and calls posix_fadvise, upon which the kernel requests the
 pages that it lacks. Unlike FUSE_NOTIFY_STORE, that never replaces a page and never waits for a page's lock.
@@ -9,16 +9,21 @@ import os
 import socket
 import threading
 import time
+from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
+from pinch.common.errors import PinchError
 from pinch.common.system.threads import try_start_thread
+from pinch.worker.mount.fuse.kernel import OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
 from pinch.worker.mount.mountpoint import libc
 
 CLONE_FILES = 0x400
 MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.
-IDLE_SECONDS = 0.1  # An open file makes `fusermount3 -u` fail, so it is closed soon after its last use.
 MAX_PATH_BYTES = 4096
+MAX_OPEN_FILE_COUNT = 256
+MAX_QUEUE_LENGTH = 1024
 
 
 @dataclass(slots=True)
@@ -28,49 +33,65 @@ class OpenFile:
 
 
 class Readahead:
-    def __init__(self, directory: str, threads: LeaderPool) -> None:
-        self._directory = os.fsencode(directory)
+    def __init__(
+        self, directory: str, threads: LeaderPool, get_path: Callable[[int], bytes], idle_seconds: float
+    ) -> None:
+        """`get_path` takes a node ID. A file is closed once it has been unused for `idle_seconds`."""
         self.is_enabled = True  # After an unmount, the directory may have another mount.
+        # Node ID, start, end and advice. The leader works through them between requests.
+        self.queue: deque[tuple[int, int, int, int]] = deque(maxlen=MAX_QUEUE_LENGTH)
+        self._directory = os.fsencode(directory)
         self._threads = threads
+        self._get_path = get_path
+        self._idle_seconds = idle_seconds
         self._files: dict[int, OpenFile] = {}
-        self._lock = threading.Lock()
-        self._advice_lock = threading.Lock()
+        self._has_closing_thread = False
+        self._lock = threading.Lock()  # Only its holder takes from the queue, and opens or closes files.
         self._opener: socket.socket | None = None
 
-    def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
-        """Make the kernel request the absent pages of a range, if the file can be opened."""
-        if self.is_enabled and (file := self._files.get(node_id) or self._add_file(node_id, path)):
-            file.is_used = True
-            self._threads.run_watched(lambda: self._advise_kernel(file, start, end))
+    def request_pages(self, node_id: int, start: int, end: int) -> None:
+        """Make the kernel request the absent pages of a range that a process is about to touch."""
+        self.queue.appendleft((node_id, start, end, os.POSIX_FADV_WILLNEED))
+        self.advise_next()
 
-    def _advise_kernel(self, file: OpenFile, start: int, end: int) -> None:
-        """This blocks while the kernel's queue of background requests is full.
+    def advise_next(self) -> bool:
+        """Give the kernel the first piece of the queue. Return False if another thread is doing that.
 
-        The caller's own request may be in that queue, so only one thread at a time may wait for it.
+        This blocks while the kernel's queue of background requests is full, and to open a file. So only one
+        thread at a time may do it, and the others answer the requests that it waits for.
         """
-        if self._advice_lock.acquire(blocking=False):
-            for offset in range(start, end, MAX_ADVICE_BYTES):
-                if (descriptor := file.descriptor) is not None:
-                    length = min(end - offset, MAX_ADVICE_BYTES)
-                    with contextlib.suppress(OSError):  # The descriptor has just been closed.
-                        os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
-            self._advice_lock.release()
-
-    def _add_file(self, node_id: int, path: bytes) -> OpenFile | None:
-        """Return None during another thread's call: if all threads waited, none would answer its OPEN."""
-        if not self._lock.acquire(blocking=False):
-            return None
+        if not self._lock.acquire(False):
+            return False
         try:
-            self._threads.pass_lead()
-            if self._threads.thread_count < 2 or not (
-                self._files or try_start_thread(self._close_idle_files)
-            ):
-                return None
-            if node_id not in self._files:
-                self._files[node_id] = OpenFile(self._open_path(b"%b/%b" % (self._directory, path)))
-            return self._files[node_id]
+            if not self.queue:
+                return False
+            node_id, start, end, advice = self.queue.popleft()
+            file = self._files.get(node_id) or self._add_file(node_id)
+            if file and file.descriptor is not None and self.is_enabled:
+                file.is_used = True
+                if end - start > MAX_ADVICE_BYTES and advice == os.POSIX_FADV_WILLNEED:
+                    self.queue.appendleft((node_id, start + MAX_ADVICE_BYTES, end, advice))
+                    end = start + MAX_ADVICE_BYTES
+                self._threads.run_watched(os.posix_fadvise, file.descriptor, start, end - start, advice)
+        except (OSError, OperationError, PinchError):
+            pass  # Each page is then requested when it is touched, and that request reports the error.
         finally:
             self._lock.release()
+        return True
+
+    def _add_file(self, node_id: int) -> OpenFile | None:
+        self._threads.pass_lead()
+        if not self.is_enabled or self._threads.thread_count < 2:
+            return None
+        self._has_closing_thread = self._has_closing_thread or try_start_thread(self._close_idle_files)
+        if not self._has_closing_thread:
+            return None
+        if len(self._files) >= MAX_OPEN_FILE_COUNT:
+            self._close_file(next(iter(self._files)))
+        path = self._get_path(node_id)  # That of a deleted file is empty.
+        file = OpenFile(self._open_path(b"%b/%b" % (self._directory, path)) if path else None)
+        self._files[node_id] = file
+        return file
 
     def _open_path(self, path: bytes) -> int | None:
         if self._opener is None:
@@ -101,14 +122,18 @@ class Readahead:
                 os.close(descriptor)
 
     def _close_idle_files(self) -> None:
-        while True:
-            time.sleep(IDLE_SECONDS)
+        while self._has_closing_thread:
+            time.sleep(self._idle_seconds)
             with self._lock:
                 for node_id, file in list(self._files.items()):
                     if not file.is_used:
-                        descriptor, file.descriptor = self._files.pop(node_id).descriptor, None
-                        if descriptor is not None:
-                            os.close(descriptor)
+                        self._close_file(node_id)
                     file.is_used = False
                 if not self._files:
+                    self._has_closing_thread = False
                     return
+
+    def _close_file(self, node_id: int) -> None:
+        if (descriptor := self._files.pop(node_id).descriptor) is not None:
+            with contextlib.suppress(OSError):  # The mount has been disconnected.
+                os.close(descriptor)

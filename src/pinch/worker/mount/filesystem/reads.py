@@ -10,6 +10,7 @@ from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.filesystem.faults import PageFaults
+from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.replies import ReplyBuffer
 from pinch.worker.mount.filesystem.speculation import read_kernel_readahead
@@ -20,6 +21,7 @@ from pinch.worker.mount.fuse.threads import LeaderPool
 
 MIN_LARGE_READ_BYTES = 128 << 10
 MAX_DECLINED_RANGE_COUNT = 1024
+MIN_MAPPED_FAULT_COUNT = 8
 
 ReadFile = Callable[[File, int, int, int], bytes | memoryview]  # file, offset, length, thread ID
 
@@ -29,7 +31,7 @@ class ReadOperation:
         self,
         reader: VersionReader,
         writes: WriteOperations,
-        get_file: Callable[[int], File],
+        files: FileTable,
         threads: LeaderPool,
         readahead: Readahead,
     ) -> None:
@@ -38,34 +40,53 @@ class ReadOperation:
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
-        self._get_file = get_file
+        self._get_file = files.get_attributes
         self._threads = threads
-        self._faults = PageFaults(reader, writes, get_file, readahead)
-        self._read_window_piece = functools.partial(self._faults.read_file, is_readahead=True)
+        self._faults = PageFaults(reader, writes, files, readahead)
         self._read_kernel_readahead = functools.partial(read_kernel_readahead, reader)
         self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)
 
+    def is_mapped(self, node_id: int) -> bool:
+        """Whether the file has had many page faults since its last large `read`."""
+        windows = self._faults.windows.get(node_id)
+        return windows is not None and windows.fault_count >= MIN_MAPPED_FAULT_COUNT
+
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         _, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
         if not flags & kernel.FUSE_READ_LOCKOWNER:
-            if thread_id in self._threads.thread_ids:
-                self._faults.continue_window(node_id, offset + size)
-                return self._read_ahead(node_id, offset, size, thread_id, self._read_window_piece)
-            # The kernel requests a page that a process waits for by itself.
-            if size > mmap.PAGESIZE and self.may_decline_readahead:
-                return self._read_ahead(node_id, offset, size, thread_id, self._read_kernel_readahead)
-            if size <= mmap.PAGESIZE and self.handles_page_faults:
-                self._faults.start_window(node_id, offset, thread_id)
-                return self._read_range(node_id, offset, size, thread_id, self._faults.read_file)
-        if size >= MIN_LARGE_READ_BYTES and node_id not in self._nodes:
-            file = self._get_file(node_id)
+            return self._read_pages(node_id, offset, size, thread_id)
+        if node_id in self._nodes:
+            return self._read_range(node_id, offset, size, thread_id, self._reader.read)
+        file = self._get_file(node_id)
+        if size >= MIN_LARGE_READ_BYTES:
+            if windows := self._faults.windows.get(node_id):
+                windows.fault_count = 0
             # Nothing else here waits, so a leader is the buffer's only user until its reply.
             if self._threads.state.is_leader:
                 reply = self.reply_buffer.read_if_cached(file, offset, size, thread_id)
                 if reply is not None:
                     return reply
-        return self._read_range(node_id, offset, size, thread_id, self._reader.read)
+        return self._reader.read(file, offset, size, thread_id)
+
+    def _read_pages(self, node_id: int, offset: int, size: int, thread_id: int) -> bytes | memoryview:
+        """Answer a request of the page cache."""
+        if thread_id in self._threads.thread_ids:
+            return self._read_ahead(node_id, offset, size, thread_id, self._read_window_piece)
+        read: ReadFile = self._reader.read
+        if size > mmap.PAGESIZE:  # The kernel requests a page that a process waits for by itself.
+            if self.may_decline_readahead:
+                return self._read_ahead(node_id, offset, size, thread_id, self._read_kernel_readahead)
+        elif self.handles_page_faults and self._faults.start_window(node_id, offset, thread_id):
+            read = self._read_recorded_page
+        return self._read_range(node_id, offset, size, thread_id, read)
+
+    def _read_recorded_page(self, file: File, offset: int, size: int, thread_id: int) -> bytes:
+        return self._reader.peek(file, offset, size) or self._reader.read(file, offset, size, thread_id)
+
+    def _read_window_piece(self, file: File, offset: int, size: int, thread_id: int) -> bytes:
+        data = self._reader.peek(file, offset, size)
+        return data or self._read_kernel_readahead(file, offset, size, thread_id)
 
     def _read_ahead(
         self, node_id: int, offset: int, size: int, thread_id: int, read: ReadFile

@@ -21,7 +21,7 @@ from pinch.worker.mount.overlay.tree import Overlay
 COUNTED_HANDLE = 1
 WRITABLE_HANDLE = 2  # It also counts in `writer_counts`.
 # New files use the page cache, since their reads need no trace.
-CREATED_FILE_FLAGS = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
+CACHED_FLAGS = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
 
 
 class WriteOperations:
@@ -112,7 +112,7 @@ class WriteOperations:
         if is_writable := flags & os.O_ACCMODE:
             self.writer_counts[node.node_id] += 1
         handle = WRITABLE_HANDLE if is_writable else COUNTED_HANDLE
-        return pack_entry(node, self._ctime_ns) + kernel.OPEN_OUT.pack(handle, CREATED_FILE_FLAGS)
+        return pack_entry(node, self._ctime_ns) + kernel.OPEN_OUT.pack(handle, CACHED_FLAGS)
 
     def _create_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         (mode,) = kernel.MKNOD_IN.unpack_from(arguments)

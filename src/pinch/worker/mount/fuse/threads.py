@@ -11,6 +11,7 @@ import time
 import traceback
 from collections.abc import Callable
 
+from pinch.common.system.linux import request_short_time_slice
 from pinch.common.system.threads import can_add_thread, try_start_thread
 
 MAX_THREAD_COUNT = 128
@@ -21,6 +22,7 @@ class ThreadState(threading.local):
     is_leader = False
     request: memoryview | None = None  # The buffer that holds the thread's current request.
     interrupted_unique = 0  # The last request during which SIGINT was logged.
+    reading_process = (0, 0)  # The last READ that has waited long, and its process ID.
     waiting_unique = 0  # The last request that has waited.
     check_time = 0.0  # From then on, the deletion of the version is suspected for that request.
 
@@ -57,19 +59,19 @@ class LeaderPool:
             self.state.is_leader = False
             self._release_lead()
 
-    def run_watched(self, function: Callable[[], None]) -> None:
+    def run_watched(self, function: Callable[..., None], *arguments: object) -> None:
         """Call `function`, which seldom blocks, and pass the lead only if it does."""
         if not self.state.is_leader:
-            return function()
+            return function(*arguments)
         self._has_watchdog = self._has_watchdog or try_start_thread(self._watch_calls)
         if not self._has_watchdog:
             self.pass_lead()
-            return function()
+            return function(*arguments)
         self._watched_calls.append(call := object())
         if not self._has_new_call.is_set():
             self._has_new_call.set()
         try:
-            function()
+            function(*arguments)
         finally:
             try:
                 self._watched_calls.remove(call)
@@ -84,6 +86,7 @@ class LeaderPool:
 
     def _run_thread(self) -> None:
         self.thread_ids.add(threading.get_native_id())
+        request_short_time_slice()
         try:
             self._serve_requests()
         except BaseException:

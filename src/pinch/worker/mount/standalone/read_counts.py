@@ -36,27 +36,31 @@ class CountingReader(VersionReader):
 
     def read(self, file: File, offset: int, length: int, stream: int = 0) -> bytes:
         data = super().read(file, offset, length, stream)
-        self._record_read(file, offset, len(data))
+        self._count_read(file, offset, len(data))
         return data
 
     def read_if_cached(self, file: File, offset: int, length: int, stream: int = 0) -> bytes | None:
         data = super().read_if_cached(file, offset, length, stream)
-        self._record_read(file, offset, len(data or b""))
+        self._count_read(file, offset, len(data or b""))
         return data
 
     def read_into_if_cached(
         self, file: File, offset: int, destination: memoryview, stream: int, peeked_bytes: int = 0
     ) -> int | None:
         length = super().read_into_if_cached(file, offset, destination, stream, peeked_bytes)
-        self._record_read(file, offset, length or 0)
+        self._count_read(file, offset, length or 0)
         return length
+
+    def record_read(self, file: File, offset: int, length: int, stream: int) -> None:
+        super().record_read(file, offset, length, stream)
+        self._count_read(file, offset, length)
 
     def _fetch_page_data(self, chunk: ChunkReference) -> bytes:
         data = super()._fetch_page_data(chunk)
         self._read_blocks.add_page(chunk)
         return data
 
-    def _record_read(self, file: File, offset: int, length: int) -> None:
+    def _count_read(self, file: File, offset: int, length: int) -> None:
         if length and not file.is_inline:
             keys = get_block_keys(file.ordinal, offset, length)
             if keys != self._last_keys:

@@ -29,6 +29,7 @@ class OverlayBusyError(PinchError):
 
 
 class StandaloneServer(FuseServer):
+    readahead_idle_seconds = 0.1  # An open file makes `fusermount3 -u` fail.
     _reader: CountingReader
 
     def __init__(self, parameters: ServerParameters, settings: AgentSettings, agent: AgentHandle) -> None:
