@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import subprocess
 import zlib
 
@@ -15,8 +16,7 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 MIB = 1 << 20
 CONTENT_BYTES = 96 * MIB
-# The local peak is about 195 MiB. With a full memory tier or the prediction process, 256 MiB do not suffice.
-CODE = f"""
+READER_CODE = f"""
     import os, random, sys, time, zlib
     if sys.argv[1] == "mount":
         file = open(os.environ["PINCH_DATA"] + "/data.bin", "rb")
@@ -31,7 +31,11 @@ CODE = f"""
             checksum ^= zlib.crc32(file.read(1 << 18))
         print(checksum, flush=True)
         input()
-
+"""
+# The local peak is about 195 MiB. With a full memory tier or the prediction process, 256 MiB do not suffice.
+CODE = f"""{READER_CODE}
+    print(flush=True)
+    input()
     print_checksum()
     buffers = []
     for _ in range(95):
@@ -79,14 +83,50 @@ def test_cache_and_prediction_process_yield_to_the_analysis(cluster, tmp_path, i
             print(file=analysis.process.stdin, flush=True)
             assert analysis.process.stdout.readline() == f"{expected_checksum}\n"
 
-        assert analysis.process.stdout.readline() == f"{expected_checksum}\n"
+        assert analysis.process.stdout.readline() == "\n"
         agent = analysis.get_children()[0]
+        # Writes to the disk tier fail, so that the blocks stay in memory that the kernel cannot reclaim.
+        resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (MIB, MIB))
+        run_next_phase()
         wait_until(lambda: has_prediction_process(agent))
         wait_until(lambda: cgroup.get_unreclaimable_bytes() > 80 * MIB, "the prediction process's imports")
         run_next_phase()
         wait_until(lambda: not has_prediction_process(agent), "the end of the prediction process")
         run_next_phase()
         analysis.finish(0, "\n")
+        assert cgroup.get_oom_kill_count() == 0
+
+
+@pytest.mark.parametrize("interface", ["mount", "handles"])
+def test_analysis_gets_the_memory_of_a_cache_that_is_in_the_page_cache(cluster, tmp_path, interface):
+    """The agent is stopped, so only the kernel frees memory. Readers then find their blocks evicted."""
+    content = create_random_bytes(CONTENT_BYTES, 1)
+    version = cluster.publish_files({"data.bin": content})
+    expected_checksum = 0
+    for offset in range(0, CONTENT_BYTES, 1 << 18):
+        expected_checksum ^= zlib.crc32(content[offset : offset + (1 << 18)])
+    code = f"""{READER_CODE}
+    print_checksum()
+    print(len(b"x" * (170 << 20)), flush=True)
+    print_checksum()
+    """
+    options = ["--max-fetch", "100%"]
+    with create_memory_cgroup(256 * MIB) as cgroup:
+        analysis = Analysis(
+            cluster, version.label, code, tmp_path, options, [interface], cgroup.build_prefix()
+        )
+        assert analysis.process.stdout.readline() == f"{expected_checksum}\n"
+        agent = analysis.get_children()[0]
+        wait_until(lambda: has_prediction_process(agent) and are_children_idle(agent))
+        wait_until(lambda: cgroup.read_counters("memory.stat")["shmem"] < 2 * MIB, "an empty memory tier")
+        agent.suspend()
+        try:
+            print(file=analysis.process.stdin, flush=True)
+            assert analysis.process.stdout.readline() == f"{170 * MIB}\n"
+        finally:
+            agent.resume()
+        assert analysis.process.stdout.readline() == f"{expected_checksum}\n"
+        assert analysis.finish(0, "\n").report["bytes_fetched"] < 1.25 * CONTENT_BYTES
         assert cgroup.get_oom_kill_count() == 0
 
 

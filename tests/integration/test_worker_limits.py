@@ -75,7 +75,6 @@ def test_distinct_runs_of_a_study_fetch_only_their_shards(cluster, tmp_path, ear
     check_traffic(fetched_bytes, 1.1 * 4 * SHARD_BYTES)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the allocation races with the memory monitor")
 def test_cache_yields_to_a_very_fast_allocation(cluster, version, tmp_path):
     """Eight processes allocate 160 MiB at once, which fit once the memory tier has shrunk."""
     code = """

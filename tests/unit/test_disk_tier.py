@@ -48,7 +48,7 @@ class Worker:
 
     async def load_content(self):
         """Return the arguments of each `complete_load`."""
-        self.tier.start_load(Load(0, [4, 5, 6, 7], DISK_SLOTS))
+        self.tier.start_load(Load(0, [4, 5, 6, 7], DISK_SLOTS, is_demand=True))
         await self.wait_for_step()
         return [call.args for call in self.scheduler.complete_load.call_args_list]
 
@@ -94,10 +94,9 @@ async def test_reader_copies_only_intact_blocks_from_the_page_cache(create_worke
 
 async def test_reader_leaves_the_disk_tier_to_demands_beyond_max_fetch(create_worker):
     worker = await create_worker(is_buffered=True)
-    worker.arena.set_guard(lambda key: True)
-    assert worker.read_blocks() == [None] * 4
-    worker.arena.set_guard(None)
-    assert worker.read_blocks() == BLOCKS
+    for is_exceeded, expected_blocks in [(True, [None] * 4), (False, BLOCKS)]:
+        worker.arena.update_guard([Mock(is_exceeded=is_exceeded, max_bytes=0, read_blocks=Mock(size=0))])
+        assert worker.read_blocks() == expected_blocks
 
 
 async def test_file_releases_what_the_reserve_lacks_and_then_does_not_grow(monkeypatch, create_worker):

@@ -7,6 +7,7 @@ import pytest
 from pinch.common.system import memory_headroom
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.instructions import Fetch, Spill
 from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure, reserve_process_memory
 from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
@@ -94,16 +95,8 @@ async def test_prediction_process_has_room_beside_a_small_tier_below_512_mib(
     assert monitor.max_process_count
 
 
-@pytest.mark.parametrize(
-    ("round_trip_seconds", "read_mib", "expected_count"), [(0.001, 0, 1), (0.0001, 20, 0), (0.0001, 42, 1)]
-)
-async def test_prediction_process_starts_at_launch_below_512_mib_unless_misses_are_cheap(
-    monkeypatch, round_trip_seconds, read_mib, expected_count
-):
-    monitor, scheduler = create_monitor(monkeypatch, 256, 128)
-    scheduler.link.min_round_trip_seconds = round_trip_seconds
-    scheduler.block_clock = read_mib * MIB // BLOCK_BYTES
-    assert monitor.max_process_count == expected_count
+async def test_prediction_process_starts_at_launch_below_512_mib(monkeypatch):
+    assert create_monitor(monkeypatch, 256, 128)[0].max_process_count == 1
 
 
 @pytest.mark.parametrize(
@@ -128,15 +121,52 @@ def test_disk_tier_gets_the_slots_that_the_processes_displace(limit_mib, budget_
     assert bool(fitted.prediction_bytes) == has_process
 
 
-async def test_tier_of_a_tiny_worker_grows_with_the_round_trip_and_the_reads(monkeypatch):
-    monitor, scheduler = create_monitor(monkeypatch, 256, 128)
-    sizes_mib = []
-    for round_trip_seconds, read_mib in [(0, 1), (0.01, 1), (0, 50), (0, 100)]:
-        scheduler.link.min_round_trip_seconds = round_trip_seconds
-        scheduler.block_clock = read_mib * MIB // BLOCK_BYTES
-        monitor._sample_memory()
-        sizes_mib.append(round(scheduler.cache.slot_count * BLOCK_BYTES / MIB))
-    assert sizes_mib == [7, 17, 20, 26]
+def execute_instructions(scheduler, is_written=True):
+    while instructions := scheduler.take_instructions():
+        for instruction in instructions:
+            if isinstance(instruction, Fetch):
+                scheduler.complete_blocks(instruction.keys, len(instruction.keys) * BLOCK_BYTES)
+            elif isinstance(instruction, Spill):
+                scheduler.complete_spill(instruction.keys, is_written)
+
+
+def scan_blocks(scheduler, block_count, is_written=True):
+    for keys in (range(key, key + 4) for key in range(0, block_count, 4)):
+        scheduler.record_read(0, keys)
+        scheduler.request_blocks(keys.start, keys)
+        execute_instructions(scheduler, is_written)
+        scheduler.release_request(keys.start)
+    execute_instructions(scheduler, is_written)
+
+
+def create_buffered_scheduler():
+    return Scheduler(divide_budget(128 * MIB, 32 * MIB)._replace(is_disk_buffered=True))
+
+
+def test_read_blocks_move_to_a_buffered_disk_tier_and_idle_ones_follow():
+    scheduler = create_buffered_scheduler()
+    cache = scheduler.cache
+    scan_blocks(scheduler, 320)
+    assert 32 <= cache.memory_block_count < 64
+    for _ in range(2):
+        cache.spill_all_blocks()
+        execute_instructions(scheduler)
+    assert (cache.memory_block_count, cache.disk_block_count) == (0, 320)
+    assert cache.available_count == cache.slot_count
+
+
+def test_memory_tier_keeps_the_blocks_if_a_buffered_disk_tier_fails():
+    scheduler = create_buffered_scheduler()
+    scan_blocks(scheduler, 320, is_written=False)
+    scheduler.cache.spill_all_blocks()
+    assert scheduler.cache.memory_block_count >= 300
+
+
+def test_both_tiers_hold_a_working_set_beyond_a_buffered_disk_tier():
+    scheduler = create_buffered_scheduler()
+    cache = scheduler.cache
+    scan_blocks(scheduler, block_count := (cache.capacity - cache.free_target - 32) // 4 * 4)
+    assert cache.memory_block_count + cache.disk_block_count == block_count
 
 
 def test_refetches_count_as_avoidable_before_they_are_read():

@@ -253,13 +253,17 @@ class Cache:
         """Evict ahead of need, moving the victims that may be read again to disk."""
         self.peak_slot_count = max(self.peak_slot_count, self.memory_block_count + self._disk.used_count)
         count = self.free_target - len(self.memory.free) - self.spilling_count
-        if count < max(min(self.free_target // 4, SPILL_BATCH_BLOCKS), 1):
+        # A buffered disk tier serves hits too, so while it has room, only pinned blocks stay in memory.
+        early_count = min(self.evictable.block_count, len(self._disk)) * self._budget.is_disk_buffered
+        if max(count, early_count) < max(min(self.free_target // 4, SPILL_BATCH_BLOCKS), 1):
             return
-        is_kept = not is_future_known()
+        count, is_kept = max(count, early_count), early_count > count or not is_future_known()
         while count > 0 and self.evictable.block_count:
             victim = self.evictable.get_victim()
             # A group leaves whole, unless that would empty a noticeable part of the tier.
-            mask = self.evictable.evict_blocks(victim, count + self.memory.slot_count // 32)
+            mask = self.evictable.evict_blocks(
+                victim, count + self.memory.slot_count // 32 * (not early_count)
+            )
             count -= mask.bit_count()
             self._disk.record_eviction(mask.bit_count())
             chunk = self.chunks[victim.chunk_id]
@@ -267,6 +271,18 @@ class Cache:
                 self._drop_blocks(chunk, mask)
             else:
                 self._spill_blocks(chunk, mask, victim.next_use)
+
+    def spill_all_blocks(self) -> None:
+        """Move even pinned blocks to a buffered disk tier. A second call frees the slots of those written."""
+        for chunk in list(self.chunks.values()) if self._disk or self._copies.block_count else ():
+            if mask := chunk.memory.mask & ~(chunk.in_flight | chunk.spilling):
+                copies = mask & chunk.disk.mask
+                spilled = take_blocks(mask ^ copies, len(self._disk))
+                if evictable := (copies | spilled) & ~chunk.pinned:
+                    self.evictable.remove_blocks(chunk.id, evictable)
+                if copies:
+                    self._drop_blocks(chunk, copies)
+                self._start_spill(chunk, spilled)
 
     def complete_spill(self, chunk: ChunkState, mask: int, is_written: bool) -> None:
         chunk.spilling ^= mask
@@ -320,13 +336,16 @@ class Cache:
             # A block that was prefetched and not read is worth a free disk slot, but no other block's.
             useful ^= unread ^ take_blocks(unread, len(self._disk) + self._copies.block_count)
         self._free_disk_slots(useful.bit_count(), next_use)
-        if spilled := take_blocks(useful, len(self._disk)):
-            chunk.disk.add_slots(spilled, self._disk.allocate(spilled.bit_count()))
-            chunk.spilling |= spilled
-            self.spilling_count += spilled.bit_count()
-            self._add_transfer(SPILL, chunk, spilled)
+        self._start_spill(chunk, spilled := take_blocks(useful, len(self._disk)))
         if mask != spilled:
             self._drop_blocks(chunk, mask ^ spilled)
+
+    def _start_spill(self, chunk: ChunkState, mask: int) -> None:
+        if count := mask.bit_count():
+            chunk.disk.add_slots(mask, self._disk.allocate(count))
+            chunk.spilling |= mask
+            self.spilling_count += count
+            self._add_transfer(SPILL, chunk, mask)
 
     def _free_disk_slots(self, free_count: int, next_use: int | None) -> None:
         """Release copies, and then evict the blocks that are needed after `next_use`."""

@@ -10,7 +10,7 @@ from pinch.policy.scheduler.instructions import Load, Spill
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.disk_copier import DiskCopier
 from pinch.worker.agent.scratch_file import ScratchFile
-from pinch.worker.ipc.arena import ArenaWriter, TableWriter
+from pinch.worker.ipc.arena import ArenaWriter, DiskReader, TableWriter
 
 MAX_SPILL_BATCH_BLOCKS = 16  # Smaller extents share a job, and a system call if they are adjacent on disk.
 
@@ -27,6 +27,10 @@ class DiskTier:
         self._table = TableWriter(slot_count, is_verified_on_read=file.is_buffered)
         # With these, readers copy and verify the blocks that are in the page cache themselves.
         self.reader_descriptors = [self._table.descriptor, file.descriptor] if file.is_buffered else []
+        if file.is_buffered:
+            arena.read_spilled_block = DiskReader(
+                self._table.descriptor, file.descriptor, slot_count
+            ).read_block
         self._arena = arena
         self._scheduler = scheduler
         self._schedule_step = schedule_step
@@ -45,12 +49,9 @@ class DiskTier:
 
     def start_load(self, load: Load) -> None:
         self._arena.invalidate_slots(load.slots)
-        byte_count, is_demand = (
-            self._table.get_byte_count(load.disk_slots),
-            self._scheduler.is_awaited(load.keys),
-        )
+        byte_count = self._table.get_byte_count(load.disk_slots)
         end_load = functools.partial(self._end_load, load, byte_count)
-        self._copier.read_slots(load.slots, load.disk_slots, byte_count, is_demand, end_load)
+        self._copier.read_slots(load.slots, load.disk_slots, byte_count, load.is_demand, end_load)
 
     def _write_spills(self) -> None:
         spills, self._spills = sorted(self._spills, key=lambda spill: spill.disk_slots[0]), []

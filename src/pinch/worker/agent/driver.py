@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
-from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, ChunkReference
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, Buffer, ChunkReference
 from pinch.model.manifest import File, PageMissingError
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply
 from pinch.worker.agent.disk import DiskTier
@@ -72,8 +72,20 @@ class BlockReceiver:
         for start in range(0, len(indexes), block_count):
             part = indexes[start : start + block_count]
             self._driver.services.fetcher.start_transfer(
-                Transfer(self._session, self.chunk, part, self, self._is_demand, [], self.get_slots(part))
+                Transfer(
+                    self._session,
+                    self.chunk,
+                    part,
+                    self,
+                    self._is_demand,
+                    [],
+                    self.get_slots(part),
+                    self._read_spilled_block,
+                )
             )
+
+    def _read_spilled_block(self, index: int) -> Buffer | None:
+        return self._driver.arena.read_spilled_block(self._chunk_key + index)
 
     def get_views(self, indexes: range) -> list[memoryview]:
         memory, slots = self._driver.arena.memory, self.get_slots(indexes)

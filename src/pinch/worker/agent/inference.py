@@ -23,7 +23,7 @@ from pinch.common.errors import PinchError
 from pinch.common.system.procfs import read_cpu_seconds
 from pinch.common.system.resources import get_memory_limit
 from pinch.model.access import BLOCK_INDEX_MASK, Extent, get_block_keys
-from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
+from pinch.model.digest import BLOCK_BYTES, Buffer, ChunkReference, count_blocks
 from pinch.model.manifest import File, PageMissingError
 from pinch.model.protocol import TraceSummary
 from pinch.policy.inference import source
@@ -168,9 +168,23 @@ class InferenceHost:
 
     def _read_cached(self, file: File, max_length: int) -> bytes:
         """Return the start of `file`, up to the first block that is not in memory."""
-        cache, length = self._services.scheduler.cache, min(file.entry.size, max_length)
-        slots = cache.get_resident_slots(get_block_keys(self._session.file_id_base + file.ordinal, 0, length))
-        return b"".join(self._arena.memory.get_views(slots))[:length]
+        length = min(file.entry.size, max_length)
+        return self._copy_cached_blocks(get_block_keys(self._session.file_id_base + file.ordinal, 0, length))[
+            :length
+        ]
+
+    def _copy_cached_blocks(self, keys: range) -> bytes:
+        """Return the first blocks of `keys` that are in the memory tier or in the page cache."""
+        pieces: list[Buffer] = []
+        while keys:
+            if slots := self._services.scheduler.cache.get_resident_slots(keys):
+                pieces += self._arena.memory.get_views(slots)
+            elif block := self._arena.read_spilled_block(keys.start):
+                pieces.append(bytes(block).ljust(BLOCK_BYTES))
+            else:
+                break
+            keys = keys[len(slots) or 1 :]
+        return b"".join(pieces)
 
     def _start_early(self) -> None:
         """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""
@@ -364,10 +378,10 @@ class InferenceHost:
         pieces: list[bytes] = []
         plan = None
         while keys:
-            if slots := cache.get_resident_slots(keys):
-                pieces += map(bytes, self._arena.memory.get_views(slots))
-                scheduler.record_decoder_read(keys[: len(slots)])
-                keys = keys[len(slots) :]
+            if piece := self._copy_cached_blocks(keys):
+                pieces.append(piece)
+                scheduler.record_decoder_read(keys[: len(piece) // BLOCK_BYTES])
+                keys = keys[len(piece) // BLOCK_BYTES :]
                 continue
             if time.monotonic() > deadline or not scheduler.may_prefetch(keys.start):
                 return None

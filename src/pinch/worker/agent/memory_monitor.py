@@ -4,7 +4,6 @@ No OOM kill is acceptable: cgroup v2 may kill the whole group, and batch systems
 """
 
 import asyncio
-import math
 import time
 from collections.abc import Callable
 
@@ -12,9 +11,7 @@ from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.memory_pressure import (
-    PROCESS_MARGIN_BYTES,
     SMALL_WORKER_BYTES,
-    TINY_WORKER_BYTES,
     MemoryPressure,
 )
 from pinch.policy.scheduler.scheduler import Scheduler
@@ -25,8 +22,8 @@ MIN_GROWTH_SLOTS = 16
 EXHAUSTED_SAMPLE_SECONDS = 0.05  # With nothing left to free, a sample can only show more headroom.
 MAX_PREDICTION_PROCESS_COUNT = 4  # Each dataset has its own.
 MAX_AVOIDABLE_FETCH_BYTES = 4 << 20  # Beyond this `Cache.avoidable_fetch_count`, the tier is too small.
-WINDOW_ROUND_TRIPS = 2
-MIN_EARLY_ROUND_TRIP_SECONDS = 0.0005
+MIN_RELEASE_BYTES = 1 << 20
+IDLE_SECONDS = 0.05  # After this long without a read, the windows move to a buffered disk tier.
 
 
 class MemoryMonitor:
@@ -35,13 +32,11 @@ class MemoryMonitor:
     ) -> None:
         self._gauge = HeadroomGauge()
         self.pressure = MemoryPressure(arena.slot_count * BLOCK_BYTES)
-        limit_bytes = self._gauge.limit_bytes
-        is_small = limit_bytes < SMALL_WORKER_BYTES
-        self._max_process_count = (
-            int(budget.prediction_bytes > 0) if is_small else MAX_PREDICTION_PROCESS_COUNT
-        )
-        self._is_growth_delayed = budget.prediction_bytes > 0 and limit_bytes < TINY_WORKER_BYTES
-        self._process_bytes = budget.prediction_bytes + PROCESS_MARGIN_BYTES
+        self.max_process_count = MAX_PREDICTION_PROCESS_COUNT
+        if self._gauge.limit_bytes < SMALL_WORKER_BYTES:
+            self.max_process_count = int(budget.prediction_bytes > 0)
+        self._is_disk_buffered = budget.is_disk_buffered
+        self._block_clock, self._read_time = 0, 0.0  # Of the last sample that found a read.
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
         self.session_bytes = 0  # What the tier leaves for the state of further datasets.
         self.has_refetches = False  # Whether the tier has been too small since `session_bytes` was set.
@@ -50,14 +45,6 @@ class MemoryMonitor:
         self._on_resize = on_resize
         self._loop = asyncio.get_running_loop()
         self._sample_memory()
-
-    @property
-    def max_process_count(self) -> int:
-        """Where misses are cheap, a tiny worker risks no memory for a process before the tier can pay."""
-        scheduler = self._scheduler
-        is_unpaid = (scheduler.block_clock - scheduler.min_slot_count) * BLOCK_BYTES < self._process_bytes
-        is_cheap = scheduler.link.min_round_trip_seconds < MIN_EARLY_ROUND_TRIP_SECONDS
-        return 0 if self._is_growth_delayed and is_unpaid and is_cheap else self._max_process_count
 
     def set_session_bytes(self, session_bytes: int) -> None:
         self.session_bytes = session_bytes
@@ -72,16 +59,6 @@ class MemoryMonitor:
             self.has_refetches = True
             cache.reset_avoidable_fetches()
 
-    def _get_needed_tier_bytes(self) -> float:
-        """A run that has read little has no full tier to pay with, so it gets only what its windows need."""
-        if not self._is_growth_delayed:
-            return math.inf
-        scheduler = self._scheduler
-        window_slot_count = (
-            scheduler.min_slot_count + WINDOW_ROUND_TRIPS * scheduler.link.min_round_trip_blocks
-        )
-        return max(window_slot_count * BLOCK_BYTES, scheduler.block_clock * BLOCK_BYTES - self._process_bytes)
-
     def _resize_tier(self) -> None:
         cache, min_count, max_count = (
             self._scheduler.cache,
@@ -89,7 +66,7 @@ class MemoryMonitor:
             self._arena.slot_count,
         )
         budget_bytes = max_count * BLOCK_BYTES - self.session_bytes
-        tier_bytes = int(min(self.pressure.allowed_tier_bytes, self._get_needed_tier_bytes(), budget_bytes))
+        tier_bytes = int(min(self.pressure.allowed_tier_bytes, budget_bytes))
         slot_count = min(max(tier_bytes // BLOCK_BYTES, min_count), max_count)
         if slot_count < cache.slot_count or cache.slot_count < slot_count >= min(
             cache.slot_count + MIN_GROWTH_SLOTS, max_count
@@ -101,16 +78,33 @@ class MemoryMonitor:
         while slots := self._scheduler.retire_slots(RELEASE_BATCH_SLOTS):
             self._arena.release_slots(slots)
 
+    def _release_idle_memory(self, now: float, allocated_bytes: int) -> None:
+        """Free the slots whose blocks are in the page cache, which the kernel can reclaim without delay."""
+        scheduler, cache = self._scheduler, self._scheduler.cache
+        if scheduler.block_clock != self._block_clock or scheduler.request_count:
+            self._block_clock, self._read_time = scheduler.block_clock, now
+        if cache.in_flight_count or cache.spilling_count:
+            return
+        if now - self._read_time > IDLE_SECONDS and cache.memory_block_count:
+            cache.spill_all_blocks()
+            if cache.spilling_count:
+                self._on_resize()
+        if allocated_bytes - cache.memory_block_count * BLOCK_BYTES >= MIN_RELEASE_BYTES:
+            self._arena.release_slots(cache.memory.free)
+
     def _sample_memory(self) -> None:
         pressure, cache = self.pressure, self._scheduler.cache
         headroom_bytes = self._gauge.read_headroom()
-        pressure.add_sample(time.monotonic(), headroom_bytes + self._arena.memory.get_allocated_bytes())
+        allocated_bytes = self._arena.memory.get_allocated_bytes()
+        pressure.add_sample(now := time.monotonic(), headroom_bytes + allocated_bytes)
         if pressure.spare_bytes < 0:
             for callback in self.shortage_callbacks:
                 callback()
         min_count = self._scheduler.min_slot_count
         self._resize_tier()
         self._release_slots()
+        if self._is_disk_buffered:
+            self._release_idle_memory(now, allocated_bytes)
         is_exhausted = cache.slot_count == min_count and not cache.excess_count and pressure.spare_bytes < 0
         delay = EXHAUSTED_SAMPLE_SECONDS if is_exhausted else pressure.get_sample_delay(headroom_bytes)
         self._loop.call_later(delay, self._sample_memory)

@@ -123,7 +123,8 @@ def create_cache(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:
         budget = fitted_budget
     if not (size := budget.disk_slot_count * BLOCK_BYTES):
         return budget, None
-    return budget, create_scratch_file(size, budget_bytes is not None, limit_bytes < SMALL_WORKER_BYTES)
+    file = create_scratch_file(size, budget_bytes is not None, is_buffered=limit_bytes < SMALL_WORKER_BYTES)
+    return budget._replace(is_disk_buffered=file.is_buffered), file
 
 
 async def create_cache_with_timeout(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:

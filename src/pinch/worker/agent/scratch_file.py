@@ -34,6 +34,15 @@ def create_unnamed_file(directory: Path) -> io.FileIO:
         return tempfile.TemporaryFile(dir=directory, buffering=0)
 
 
+def can_read_without_waiting(descriptor: int) -> bool:
+    """Network file systems, for example, refuse RWF_NOWAIT."""
+    try:
+        os.preadv(descriptor, [bytearray(1)], 0, RWF_NOWAIT)
+    except OSError:
+        return False
+    return True
+
+
 class ScratchFile:
     """It has no name, so no way of ending a process leaves it behind.
 
@@ -45,12 +54,12 @@ class ScratchFile:
         """Unless `is_buffered`, the file bypasses the page cache. Raise OSError if it cannot be created."""
         self._file = create_unnamed_file(directory)
         self.descriptor = self._file.fileno()
-        self.is_buffered = is_buffered
+        self.is_buffered = is_buffered and can_read_without_waiting(self.descriptor)
         free_bytes = get_free_bytes(self.descriptor)
         self.reserve_bytes = min(RESERVE_SHARE * free_bytes, max(free_bytes - max_bytes, MIN_RESERVE_BYTES))
         self._is_discarded = False
         with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
-            if is_buffered:  # Adjacent slots hold unrelated blocks.
+            if self.is_buffered:  # Adjacent slots hold unrelated blocks.
                 os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
             else:
                 fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)

@@ -53,7 +53,8 @@ def copy_blocks(transfers: dict[int, Transfer]) -> list[bytes]:
     parts = []
     for index, transfer in transfers.items():
         indexes = range(index, index + 1)
-        block = bytes(transfer.receiver.get_views(indexes)[0][: transfer.chunk.size - index * BLOCK_BYTES])
+        source = transfer.read_spilled_block(index) or transfer.receiver.get_views(indexes)[0]
+        block = bytes(source[: transfer.chunk.size - index * BLOCK_BYTES])
         # The slot may hold another block by now, even one of another dataset.
         if hash_block(block) != get_digests(transfer.block_table, indexes):
             raise NotFoundError(f"this worker has evicted block {index}")

@@ -2,12 +2,13 @@
 
 import math
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from pinch.common.transport.sources import Source
 from pinch.model.chunk_request import Holder, RangeRequest
-from pinch.model.digest import ChunkReference
+from pinch.model.digest import Buffer, ChunkReference
 from pinch.model.placement import ClusterMap
 from pinch.policy.routing.router import Route
 from pinch.worker.fetch.response import Destination
@@ -60,6 +61,7 @@ class Transfer:
     extra_addresses: list[str] = field(default_factory=list)  # Tried after the storage nodes.
     # If the blocks go to the memory tier, a fetch process may write them and peers may read them.
     slots: list[int] | None = None
+    read_spilled_block: Callable[[int], Buffer | None] = lambda index: None  # For peers.
     # One process writes the blocks, so overlapping requests share one destination.
     destination: "Destination | RemoteDestination | None" = None
     request_count: int = 0  # Without an outcome yet.

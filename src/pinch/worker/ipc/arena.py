@@ -212,6 +212,8 @@ class ArenaWriter(TableWriter):
         super().__init__(slot_count, is_verified_on_read)
         self.memory = create_slot_memory(slot_count)
         self.descriptors = [self.descriptor, self.memory.descriptor]  # The arguments of ArenaReader.
+        # A buffered disk tier replaces this. It has the blocks that have left the slots early.
+        self.read_spilled_block: Callable[[int], Buffer | None] = lambda key: None
 
     def release_slots(self, slots: Sequence[int]) -> None:
         """Free the memory of slots that nothing writes. A reader that copies one sees its new generation."""
@@ -260,12 +262,16 @@ class DiskReader(TableReader):
         super().__init__(table_descriptor, slot_count)
         self._descriptor = os.dup(file_descriptor)
         weakref.finalize(self, os.close, self._descriptor).atexit = False
+        self._last_block = -1, bytearray()  # With its key. Small reads of one block hash it once.
 
     def has_block(self, key: int) -> bool:
         return bool(self._find_run(key, BLOCK_BYTES)[1])
 
     def read_block(self, key: int) -> bytearray | None:
         """Return None if the block is absent or fails its check. A demand then loads or fetches it."""
+        last_key, block = self._last_block
+        if key == last_key:
+            return block
         slot, generations = self._find_run(key, BLOCK_BYTES)
         if not generations:
             return None
@@ -276,7 +282,10 @@ class DiskReader(TableReader):
             if is_from_signal_handler(error):
                 raise
             return None
-        return block if self._matches_seal(slot, key, block) else None
+        if not self._matches_seal(slot, key, block):
+            return None
+        self._last_block = key, block
+        return block
 
 
 class ArenaReader(TableReader):
