@@ -75,3 +75,18 @@ def test_dataset_beyond_the_limit_fails_the_run(cluster, tmp_path):
     result = run_script(cluster, code, tmp_path, *labels)
     assert (result.returncode, result.stdout.split()) == (75, labels[:-1]) and "at most" in result.stderr
     Analysis(cluster, labels[0], code, tmp_path, ["--no-mount"], labels).finish(69)
+
+
+def test_datasets_whose_state_exceeds_the_budget_are_refused(cluster, tmp_path):
+    labels = [cluster.publish_files({"value": b"1"}).label for _ in range(24)]
+    code = """
+        import sys, pinch
+        for label in sys.argv[1:]:
+            pinch.open(label)
+    """
+
+    def start_analysis(budget):
+        return Analysis(cluster, labels[0], code, tmp_path, ["--no-mount", "--cache-budget", budget], labels)
+
+    assert "raise --cache-budget" in start_analysis("4MiB").finish(69).stderr
+    start_analysis("16MiB").finish()

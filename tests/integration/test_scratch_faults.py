@@ -117,14 +117,42 @@ def test_default_budgets_of_concurrent_runs_share_the_disk(cluster, tmp_path, sc
     )
 
 
-@pytest.mark.parametrize("fetch_process_count", ["0", "2"])
-def test_run_ends_while_its_scratch_disk_hangs(cluster, tmp_path, scratch_directory, fetch_process_count):
+@pytest.fixture
+def limit_prefix(request):
+    """Below 1 GiB, the disk tier is buffered."""
+    with create_memory_cgroup(request.param * MIB) as cgroup:
+        yield cgroup.build_prefix()
+
+
+@pytest.mark.parametrize("limit_prefix", [256], indirect=True)
+@pytest.mark.parametrize("inject_fault", [fill_disk, abort_file_system, limit_file_growth])
+def test_buffered_disk_tier_fails_between_two_passes(
+    cluster, version, tmp_path, scratch_directory, limit_prefix, inject_fault
+):
+    code = f"{CHECKSUM}\n    print(flush=True)\n    input()\n{CHECKSUM}"
+    options, variables = ["--max-fetch", "100%"], {"PINCH_CACHE_DIR": str(scratch_directory)}
+    analysis = Analysis(cluster, version.label, code, tmp_path, options, (), limit_prefix, variables)
+    expected_line = hashlib.md5(CONTENT).hexdigest() + "\n"
+    assert [analysis.process.stdout.readline() for _ in range(2)] == [expected_line, "\n"]
+    inject_fault(scratch_directory, analysis.get_children()[0])
+    print(file=analysis.process.stdin, flush=True)
+    outcome = analysis.finish()
+    assert outcome.stdout == expected_line
+    assert outcome.report["bytes_fetched"] < 2.5 * len(CONTENT)
+
+
+@pytest.mark.parametrize(
+    ("fetch_process_count", "limit_prefix"), [("0", 2048), ("2", 2048), ("0", 256)], indirect=["limit_prefix"]
+)
+def test_run_ends_while_its_scratch_disk_hangs(
+    cluster, tmp_path, scratch_directory, fetch_process_count, limit_prefix
+):
     """The first pass fills the disk tier. In the second, writes block every disk thread."""
     label = cluster.publish_files({"data.bin": CONTENT}).label
     code = f"{CHECKSUM}\n    print(flush=True)\n    input()\n{CHECKSUM}"
     variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(scratch_directory)}
     variables["PINCH_FETCH_PROCESSES"] = fetch_process_count
-    analysis = Analysis(cluster, label, code, tmp_path, ["--max-fetch", "100%"], variables=variables)
+    analysis = Analysis(cluster, label, code, tmp_path, ["--max-fetch", "100%"], (), limit_prefix, variables)
     expected_line = hashlib.md5(CONTENT).hexdigest() + "\n"
     assert [analysis.process.stdout.readline() for _ in range(2)] == [expected_line, "\n"]
     subprocess.run(["fsfreeze", "--freeze", scratch_directory], check=True)

@@ -195,12 +195,3 @@ async def test_file_in_a_very_deep_directory_is_found():
     session = run.open_session([path])
     file = await run.call_for_reader(session, session.manifest.find_file, path)
     assert await run.call_for_reader(session, session.get_file, file.ordinal) == file
-
-
-@mark_known_issue("a session keeps its root page and its tasks")
-async def test_state_of_very_many_datasets_fits_the_budget():
-    run = Run()
-    run.services.scheduler = Scheduler(BUDGET)
-    sessions = [run.open_session([b"%d" % index]) for index in range(200)]
-    paid_bytes = limit_session_memory(sessions, BUDGET)
-    check_symptom(paid_bytes > BUDGET.total_bytes, paid_bytes)

@@ -12,6 +12,7 @@ from pinch.common.errors import AdmissionError, NotFoundError, PinchError
 from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
+from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import is_immutable_version, parse_reference
 from pinch.model.protocol import Admission
@@ -37,7 +38,7 @@ from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.agent.script_report import ScriptReporter
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
-from pinch.worker.agent.session_memory import CHECK_SECONDS, limit_session_memory
+from pinch.worker.agent.session_memory import CHECK_SECONDS, check_session_memory, limit_session_memory
 from pinch.worker.agent.suspension import SuspensionMeter
 from pinch.worker.agent.traffic_notice import TrafficNotice
 from pinch.worker.fetch.fetcher import Fetcher
@@ -54,7 +55,7 @@ if TYPE_CHECKING:
 
 MAX_POLL_SECONDS = 0.05
 INTERRUPT_GRACE_SECONDS = 1
-DISCARD_BATCH_SLOTS = 8
+DISCARD_BATCH_SLOTS = 64
 
 
 async def wait_for_disk(operation: Coroutine[None, None, None]) -> None:
@@ -381,6 +382,8 @@ class Agent:
             return pinned
         try:
             session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
+            spare_slot_count = services.budget.memory_slot_count - services.scheduler.min_slot_count
+            check_session_memory([*self._sessions, session], spare_slot_count * BLOCK_BYTES)
             query, inputs = services.settings.trace_query, services.settings.inputs
             comparison = (admission.traces, query, inputs, session.version.number, session.limit.max_bytes)
             if list_exceeding_traces(*comparison):

@@ -6,7 +6,9 @@ the others.
 
 from collections.abc import Sequence
 
+from pinch.common.errors import AdmissionError
 from pinch.model.digest import BLOCK_BYTES
+from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import Budget
 from pinch.worker.agent.session import Session
 
@@ -31,3 +33,13 @@ def limit_session_memory(sessions: Sequence[Session], budget: Budget, has_refetc
             sizes[session] = session.count_cached_bytes()
     totals = [size + session.count_retained_bytes() for session, size in sizes.items()]
     return sum(totals) - max(totals)
+
+
+def check_session_memory(sessions: Sequence[Session], max_bytes: int) -> None:
+    """Raise AdmissionError if the memory that `sessions` cannot release exceeds the tier's `max_bytes`."""
+    sizes = [session.count_retained_bytes() for session in sessions]
+    if (size := sum(sizes) - max(sizes)) > max_bytes:
+        raise AdmissionError(
+            f"the state of {len(sessions)} datasets takes {format_size(size)}, but the cache can spare "
+            f"{format_size(max_bytes)}: raise --cache-budget, or split the run into several"
+        )
