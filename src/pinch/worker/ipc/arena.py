@@ -260,9 +260,14 @@ class DiskReader(TableReader):
 
     def __init__(self, table_descriptor: int, file_descriptor: int, slot_count: int) -> None:
         super().__init__(table_descriptor, slot_count)
-        self._descriptor = os.dup(file_descriptor)
-        weakref.finalize(self, os.close, self._descriptor).atexit = False
+        self._descriptor = file_descriptor
         self._last_block = -1, bytearray()  # With its key. Small reads of one block hash it once.
+
+    def copy_descriptor(self) -> "DiskReader":
+        """Keep the file open for as long as this object exists."""
+        self._descriptor = os.dup(self._descriptor)
+        weakref.finalize(self, os.close, self._descriptor).atexit = False
+        return self
 
     def has_block(self, key: int) -> bool:
         return bool(self._find_run(key, BLOCK_BYTES)[1])
@@ -294,7 +299,7 @@ class ArenaReader(TableReader):
     ) -> None:
         super().__init__(table_descriptor, slot_count)
         self.memory = SlotMemory(memory_descriptor, slot_count, mmap.ACCESS_READ)
-        self._disk = disk
+        self._disk = disk and disk.copy_descriptor()
 
     def copy_range(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result]
