@@ -11,7 +11,7 @@ from pathlib import Path
 CLUSTER_ADDRESS = "10.200.0.1"
 WORKER_ADDRESS = "10.200.0.2"
 # name: (round trip in ms, Gbit/s per storage node, Gbit/s per worker)
-PROFILES = {"lan": (1, 1, 10), "wan": (20, 1, 5), "narrow": (20, 1, 1.25)}
+PROFILES = {"lan": (1, 1, 10), "campus": (2, 1, 10), "wan": (20, 1, 5), "narrow": (20, 1, 1.25)}
 
 
 @dataclass(frozen=True)

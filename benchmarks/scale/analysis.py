@@ -1,7 +1,7 @@
 """The analysis of every worker: analysis.py DATA_DIRECTORY FORM SEED COUNT CHUNK_COUNT [--shard INDEX].
 
 whole, headers: read COUNT scattered chunks, whole or their first 4 KiB, then the consecutive chunks of the
-    shard, and print a digest of each part.
+    shard, and print a digest of each part. Each header's bytes determine which header is read next.
 compute: like whole, with about 30 ms of computation for each chunk.
 zipf: read chunks of Zipf popularity in several threads for COUNT seconds, and compare each with its content.
 """
@@ -39,7 +39,21 @@ def read_chunk(directory, index, size):
         return os.pread(file.fileno(), size, index % CHUNKS_PER_FILE * CHUNK_BYTES)
 
 
+def hash_header_chain(get_chunk, seed, count, chunk_count):
+    """No index exists before the previous header has been read, so only a trace can predict the reads."""
+    digest, visited_indexes = blake3(b"seed %d" % seed), set()
+    for _ in range(min(count, chunk_count)):
+        index = int.from_bytes(digest.digest(8)) % chunk_count
+        while index in visited_indexes:
+            index = (index + 1) % chunk_count
+        visited_indexes.add(index)
+        digest.update(get_chunk(index, READ_BYTES["headers"]))
+    return digest.hexdigest()
+
+
 def hash_study(get_chunk, form, seed, count, chunk_count):
+    if form == "headers":
+        return hash_header_chain(get_chunk, seed, count, chunk_count)
     digest = blake3()
     for index in random.Random(seed).sample(range(chunk_count), count):
         data = get_chunk(index, READ_BYTES[form])
