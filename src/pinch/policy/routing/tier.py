@@ -2,7 +2,8 @@
 
 A new connection takes about seven round trips to deliver a read, and among hundreds of nodes nearly every
 chunk would need one. All workers therefore divide the storage nodes into the same partitions, and a worker
-uses one node of each as its cache for the chunks of that partition.
+uses one proxy of each as its cache for the chunks of that partition. A proxy stays connected to its partition
+(journal/study-start.md).
 """
 
 from blake3 import blake3
@@ -11,6 +12,7 @@ from pinch.model.placement import ClusterMap, StorageNode
 
 MAX_CONNECTION_COUNT = 32  # A worker connects to every node of a cluster up to this size.
 PARTITION_COUNT = 16
+PROXIES_PER_PARTITION = 16  # Fewer would be hot spots. Each costs a connection and a fill on every node.
 CACHES_PER_CHUNK = 2  # The second is for when the first fails.
 NEAR_ROUND_TRIP_SECONDS = 0.008  # Above this, a new connection costs more than a cache's extra hop.
 # Connections to replicas that only save time. The rest of MAX_CONNECTION_COUNT is left for failover.
@@ -39,18 +41,12 @@ class CacheTier:
 
     def list_storage_caches(self, cluster_map: ClusterMap) -> list[str]:
         if cluster_map.epoch > self._epoch:
-            self._epoch, nodes = cluster_map.epoch, cluster_map.nodes
-            partitions: dict[int, list[StorageNode]] = {}
-            is_needed = self._partition_count and len(nodes) > MAX_CONNECTION_COUNT
-            for index, node in enumerate(nodes if is_needed else ()):
-                if index not in cluster_map.dead_indexes:
-                    partitions.setdefault(index % self._partition_count, []).append(node)
+            self._epoch, partitions = cluster_map.epoch, list_partitions(cluster_map, self._partition_count)
             self._addresses = [
-                rank_addresses([node.address for node in partition], self._machine_key)[0]
-                for partition in partitions.values()
+                rank_addresses(list_proxies(partition), self._machine_key)[0] for partition in partitions
             ]
             self._partition_indexes = {
-                node: index for index, partition in enumerate(partitions.values()) for node in partition
+                node: index for index, partition in enumerate(partitions) for node in partition
             }
         return self._addresses
 
@@ -99,6 +95,29 @@ class CacheTier:
 
     def record_direct_connection(self) -> None:
         self._connection_credit = max(self._connection_credit - 1, 0)
+
+
+def list_partitions(cluster_map: ClusterMap, partition_count: int) -> list[list[StorageNode]]:
+    """Divide the live nodes. A cluster of up to MAX_CONNECTION_COUNT nodes has no partitions."""
+    partitions: dict[int, list[StorageNode]] = {}
+    if partition_count and len(cluster_map.nodes) > MAX_CONNECTION_COUNT:
+        for index, node in enumerate(cluster_map.nodes):
+            if index not in cluster_map.dead_indexes:
+                partitions.setdefault(index % partition_count, []).append(node)
+    return list(partitions.values())
+
+
+def list_proxies(partition: list[StorageNode]) -> list[str]:
+    return rank_addresses([node.address for node in partition], b"")[:PROXIES_PER_PARTITION]
+
+
+def list_proxied_addresses(cluster_map: ClusterMap, node_name: str) -> list[str]:
+    """Return the other nodes of the partition of node_name, or none if that node is no proxy."""
+    for partition in list_partitions(cluster_map, PARTITION_COUNT):
+        for node in partition:
+            if node.name == node_name and node.address in list_proxies(partition):
+                return [other.address for other in partition if other is not node]
+    return []
 
 
 def rank_addresses(addresses: list[str], key: bytes) -> list[str]:

@@ -4,6 +4,7 @@ A fill carries the worker's own capability and offer, so the replica authorizes 
 """
 
 import asyncio
+import contextlib
 import ssl
 import time
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from collections.abc import Callable
 from pinch.common.errors import UsageError
 from pinch.common.transport.connection import BufferedResponse, ResponseError
 from pinch.common.transport.corruption import CorruptionReporter
-from pinch.common.transport.sources import Source, SourcePool
+from pinch.common.transport.sources import MAX_IDLE_CONNECTION_COUNT, Source, SourcePool
 from pinch.model.chunk_request import (
     BAD_GATEWAY_STATUS,
     IS_REDIRECTED,
@@ -21,6 +22,7 @@ from pinch.model.chunk_request import (
 )
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, DIGEST_BYTES, Buffer, ChunkReference, count_blocks
 from pinch.model.placement import ClusterMap
+from pinch.policy.routing.tier import list_proxied_addresses
 from pinch.server.storage.block_store import KEY, Block, BlockStore, is_valid_block
 from pinch.server.storage.request_queue import QueuedRequest, Response
 
@@ -43,6 +45,16 @@ class RemoteCache:
         self._fills: dict[bytes, asyncio.Future[dict[bytes, Block]]] = {}  # Until the block is stored.
         self._writes: set[asyncio.Task[None]] = set()
         self._unwritten_blocks = 0
+
+    async def connect_to_partition(self, node_name: str) -> None:
+        """A handshake during a fill would triple the time of the read that waits for it."""
+        for address in list_proxied_addresses(self._get_cluster_map(), node_name)[:MAX_IDLE_CONNECTION_COUNT]:
+            if not (source := self._sources.get_source(address)).is_warm:
+                connection = self._sources.get_connection(source)
+                with contextlib.suppress(TimeoutError):  # One at a time, so that reads are served meanwhile.
+                    await asyncio.wait_for(connection.wait_until_settled(), MAX_SILENCE_SECONDS)
+                if not (connection.is_connected or connection.handlers):
+                    connection.close("timed out")
 
     def start_response(self, entry: QueuedRequest) -> "asyncio.Task[Response]":
         """A request that states no chunk size cannot be verified, and is only forwarded."""

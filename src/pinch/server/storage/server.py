@@ -43,6 +43,7 @@ from pinch.server.storage.scrubber import load_scrub_position, run_scrub_pass
 from pinch.server.storage.space import measure_disk_space
 
 CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
+CONNECTION_INTERVAL_SECONDS = 5
 QUARANTINE_INTERVAL_SECONDS = 5
 SPACE_INTERVAL_SECONDS = 1
 PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
@@ -73,17 +74,13 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         reconciler = Reconciler(settings, store, fence, metadata.http, addresses)
         cache_descriptor = create_memory_file("pinch-cache")
         disk.resources.callback(os.close, cache_descriptor)
-        reader = ChunkReader(
-            store,
-            verifier,
-            reconciler.create_missing_error,
-            HotChunks(lambda: fence.placement.cluster_map),
-            RemoteCache(
-                BlockStore(cache_descriptor, CACHE_BYTES),
-                metadata.http.tls_context,
-                lambda: fence.placement.cluster_map,
-            ),
+        cache = RemoteCache(
+            BlockStore(cache_descriptor, CACHE_BYTES),
+            metadata.http.tls_context,
+            lambda: fence.placement.cluster_map,
         )
+        hot_chunks = HotChunks(lambda: fence.placement.cluster_map)
+        reader = ChunkReader(store, verifier, reconciler.create_missing_error, hot_chunks, cache)
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
         checkpoints = CheckpointFile(disk, fence, verifier)
 
@@ -164,6 +161,9 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                     reconciler.run(),
                     checkpoints.run(),
                     follow_revocations(),
+                    repeat_forever(
+                        partial(cache.connect_to_partition, settings.name), CONNECTION_INTERVAL_SECONDS
+                    ),
                     poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
                     repeat_forever(
                         partial(asyncio.to_thread, store.probe_random_chunk), disk.probe_interval_seconds
