@@ -63,13 +63,27 @@ class BlockStore:
     def used_bytes(self) -> int:
         return (len(self._probationary) + len(self._protected)) * SLOT_BYTES
 
+    @property
+    def is_in_memory(self) -> bool:
+        return self._cached_io is None
+
+    def read_cached_blocks(self, keys: list[bytes]) -> dict[bytes, Block]:
+        """Like read_blocks, but raise BlockingIOError instead of waiting for the disk."""
+        slots = self._find_slots(keys)
+        return self._record_reads(slots, self._read_slots(self._cached_io or BlockingIO(), slots))
+
     async def read_blocks(self, keys: list[bytes]) -> dict[bytes, Block]:
         """Return the intact blocks among `keys`."""
-        slots = {key: self._get_segment(key)[key] for key in keys if key in self}
         try:
-            blocks = self._read_slots(self._cached_io or BlockingIO(), slots)
+            return self.read_cached_blocks(keys)
         except BlockingIOError:
-            blocks = await asyncio.to_thread(self._read_slots, BlockingIO(), slots)
+            slots = self._find_slots(keys)
+            return self._record_reads(slots, await asyncio.to_thread(self._read_slots, BlockingIO(), slots))
+
+    def _find_slots(self, keys: list[bytes]) -> dict[bytes, int]:
+        return {key: self._get_segment(key)[key] for key in keys if key in self}
+
+    def _record_reads(self, slots: dict[bytes, int], blocks: dict[bytes, Block]) -> dict[bytes, Block]:
         for key, slot in slots.items():
             if (segment := self._get_segment(key)).get(key) != slot:  # Evicted during the read.
                 continue

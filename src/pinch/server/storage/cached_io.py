@@ -62,3 +62,15 @@ class BlockingIO:
 
     def read_ahead(self, descriptor: int, offset: int, length: int) -> None:
         os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
+
+
+class ThrottledIO(BlockingIO):
+    """Requests from the disk only what it waits for, so that demand reads find a short queue."""
+
+    def open_file(self, path: str) -> int:
+        descriptor = super().open_file(path)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+        return descriptor
+
+    def read_ahead(self, descriptor: int, offset: int, length: int) -> None:
+        pass

@@ -7,9 +7,8 @@ connection to aiohttp, which serves every endpoint, this one included.
 import asyncio
 import contextlib
 import socket
-import time
 from functools import partial
-from typing import cast
+from typing import Any, cast
 
 import msgspec
 
@@ -17,25 +16,23 @@ from pinch.common.errors import PinchError
 from pinch.common.system.linux import TCP_NOTSENT_LOWAT
 from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
-from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, REDIRECT_STATUS, RangeRequest
+from pinch.model.chunk_request import REDIRECT_STATUS, RangeRequest
 from pinch.model.chunk_serving import format_response_head
 from pinch.server.storage.reader import BlockRange, ChunkReader, FileIO
-from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.request_queue import QueuedRequest, RequestQueue, Response
 
 MAX_QUEUED_REQUEST_BYTES = 256 << 10
 WRITE_BYTES = 256 << 10
-BYTES_PER_TURN = 1 << 20
-MESSAGE_COST_BYTES = 32 << 10  # The share of a turn that a response without blocks uses.
+MESSAGE_COST_BYTES = 32 << 10  # The share of WRITE_BYTES that a response without blocks uses.
 # More in the kernel would hide a congested link from load shedding, and let greedy clients fill its queue.
 MAX_UNSENT_BYTES = 512 << 10
 FIRST_REQUEST_TIMEOUT_SECONDS = 3600
 STALLED_CLIENT_TIMEOUT_MILLISECONDS = 120_000
 
 
-def format_prefix(block_range: BlockRange) -> bytes:
+def format_prefix(block_range: BlockRange, skip_count: int) -> bytes:
     table = block_range.block_table
-    return format_response_head(200, len(table) + block_range.remaining_bytes) + table
+    return format_response_head(200, len(table) + block_range.remaining_bytes, skip_count) + table
 
 
 class ReadProtocol(asyncio.Protocol):
@@ -43,11 +40,12 @@ class ReadProtocol(asyncio.Protocol):
         self._reader = reader
         self._create_fallback = create_fallback
         self._queue = RequestQueue()
-        self._request: RangeRequest | None = None  # The request being answered.
-        self._range: BlockRange | None = None  # Set once the response's head has been read.
-        self._is_fetching = False  # The request waits for the disk or for another node.
+        self._entry: QueuedRequest | None = None  # The request whose response has been sent in part.
+        self._range: BlockRange | None = None  # The rest of that response.
+        self._user = ""  # Of the last request that was admitted.
+        self._queued_writes: set[bool] = set()  # Their is_prefetch.
         self._is_counted = False
-        self._is_waiting = False  # While it is fetching, or for the next turn of the event loop.
+        self._is_detached = False  # The connection is lost, or has moved to aiohttp.
         self._is_writing_paused = False
         self._is_reading_paused = False
 
@@ -71,153 +69,147 @@ class ReadProtocol(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._first_request_timer.cancel()
-        self._range = None
+        self._is_detached, self._entry, self._range, self._queue = True, None, None, RequestQueue()
         self._set_counted(False)
 
     def data_received(self, data: bytes) -> None:
         self._queue.unparsed += data
-        self._serve_requests()
+        self._serve_requests(0 if False in self._queued_writes else WRITE_BYTES)
 
     def pause_writing(self) -> None:
         self._is_writing_paused = True
 
     def resume_writing(self) -> None:
         self._is_writing_paused = False
-        if not self._is_waiting:
-            self._yield_turn()
+        self._serve_requests(max_bytes=0)
 
-    def _serve_requests(self) -> None:
-        sent_bytes = 0
-        while not (self._is_waiting or self._is_writing_paused or self._transport.is_closing()):
-            if sent_bytes >= BYTES_PER_TURN:
-                self._yield_turn()
+    def _serve_requests(self, max_bytes: int = WRITE_BYTES, may_prefetch: bool = False) -> None:
+        """Send about max_bytes, and leave the rest to a queued write."""
+        reader, queue = self._reader, self._queue
+        while not (self._is_detached or self._is_writing_paused or self._transport.is_closing()):
+            queue.parse_requests()
+            if (entry := self._entry or queue.select_request()) is None:
+                if queue.needs_fallback:
+                    self._switch_to_fallback()
                 break
-            entry = None
-            if self._request is None:
-                entry = self._queue.pop_request()
-                if entry is None:
-                    if self._queue.needs_fallback:
-                        self._switch_to_fallback()
-                        return
-                    break
-                self._request = entry.request
-            request = self._request
+            is_prefetch = entry.request.is_prefetch and not queue.demand_entries
+            if entry.pending is not None and not entry.pending.done():
+                if not is_prefetch:
+                    reader.disk_scheduler.promote_read(entry.pending)
+                self._prepare_queued_requests()
+                break
+            if max_bytes <= 0 or (is_prefetch and not may_prefetch):
+                if is_prefetch not in self._queued_writes:
+                    self._queued_writes.add(is_prefetch)
+                    write = partial(self._run_queued_write, is_prefetch)
+                    reader.write_scheduler.add_write(self._user, is_prefetch, write)
+                break
             try:
-                if entry and not self._start_response(entry):
-                    sent_bytes += MESSAGE_COST_BYTES
-                    continue
-                sent_bytes += self._send_data(*self._read_data(self._reader.cached_io, request, self._range))
-            except BlockingIOError:
-                self._is_waiting = self._is_fetching = True
-                read_data = partial(self._read_data, self._reader.blocking_io, request, self._range)
-                self._reader.run_in_thread(request, read_data).add_done_callback(self._finish_blocking_read)
+                byte_count = self._advance_response(entry, is_prefetch)
             except (OSError, PinchError) as error:
-                self._send_error(error)
-        if self._is_fetching:
-            self._prepare_queued_requests()
-        self._set_counted(self._request is not None and not self._transport.is_closing())
-        self._set_reading_paused(len(self._queue.unparsed) > MAX_QUEUED_REQUEST_BYTES)
+                byte_count = self._send_error(entry, error)
+            reader.write_scheduler.record_bytes(byte_count, is_prefetch)
+            max_bytes -= byte_count
+        if not self._is_detached:
+            self._set_counted(bool(self._entry or queue) and not self._transport.is_closing())
+            self._set_reading_paused(len(queue.unparsed) > MAX_QUEUED_REQUEST_BYTES)
 
-    def _start_response(self, entry: QueuedRequest) -> bool:
-        """Return whether blocks are to be sent now. If not, the response is complete or being fetched."""
+    def _run_queued_write(self, is_prefetch: bool) -> None:
+        self._queued_writes.remove(is_prefetch)
+        self._serve_requests(may_prefetch=is_prefetch)
+
+    def _advance_response(self, entry: QueuedRequest, is_prefetch: bool) -> int:
+        """Send the next part of the response, or start to fetch it. Return the cost in bytes."""
         reader, request = self._reader, entry.request
-        reader.admit_request(entry.authorization, request)
-        self._first_request_timer.cancel()
-        if request.is_for_cache and reader.remote_cache is not None:
-            task = entry.cache_response or self._start_cache_response(reader.remote_cache, entry)
-            if task.done():
-                self._send_cache_response(task)
-            else:
-                self._is_waiting = self._is_fetching = True
-                task.add_done_callback(self._finish_cache_response)
-            return False
-        hot_chunks = reader.hot_chunks if request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES) else None
-        if hot_chunks and (
-            redirect := hot_chunks.route_request(request, entry.authorization, entry.offer, time.monotonic())
-        ):
-            reader.statistics.redirect_count += 1
-            self._send_message(REDIRECT_STATUS, msgspec.msgpack.encode(redirect))
-            return False
-        reader.admit_response(request)
-        return True
+        cache = reader.remote_cache if request.is_for_cache else None
+        if not entry.is_admitted:
+            self._user = reader.admit_request(entry.authorization, request)
+            self._first_request_timer.cancel()
+            if cache is None and (
+                redirect := reader.find_redirect(request, entry.authorization, entry.offer)
+            ):
+                return self._send_response(entry, (REDIRECT_STATUS, [msgspec.msgpack.encode(redirect)]))
+            if entry.pending is None:
+                reader.admit_response(request, self._is_counted)
+            entry.is_admitted = True
+        if (future := entry.pending) is not None:
+            entry.pending = None
+            if cache is None:
+                return self._send_data(entry, *future.result())
+            return self._send_response(entry, future.result())
+        if cache is not None:
+            if response := cache.read_cached_response(request):
+                return self._send_response(entry, response)
+            self._wait_for_result(entry, cache.start_response(entry))
+            return MESSAGE_COST_BYTES
+        read_data = partial(self._read_data, request, self._range, self._queue.count_skipped(entry))
+        # Even an attempt that does not block submits reads to the disk.
+        is_throttled = is_prefetch and reader.disk_scheduler.is_contended
+        if not is_throttled:
+            with contextlib.suppress(BlockingIOError):
+                return self._send_data(entry, *read_data(reader.cached_io))
+        read_file = partial(read_data, reader.throttled_io if is_throttled else reader.blocking_io)
+        self._wait_for_result(entry, reader.run_in_thread(request, read_file, self._user, is_prefetch))
+        return MESSAGE_COST_BYTES
+
+    def _wait_for_result(self, entry: QueuedRequest, future: "asyncio.Future[Any]") -> None:
+        entry.pending = future
+        future.add_done_callback(self._resume_serving)
+
+    def _resume_serving(self, future: "asyncio.Future[Any]") -> None:
+        if not future.cancelled():
+            future.exception()  # The request's turn may never come.
+            self._serve_requests()
 
     def _prepare_queued_requests(self) -> None:
         """Overlap their waits for disks and other nodes. Each request meets its errors in its own turn."""
-        reader = self._reader
+        reader, cache = self._reader, self._reader.remote_cache
         for entry in self._queue.preview_requests():
             request = entry.request
             with contextlib.suppress(PinchError):
+                if entry.pending is not None:
+                    continue
                 reader.authorize_request(entry.authorization, request)
-                if request.is_for_cache and reader.remote_cache is not None:
-                    entry.cache_response = self._start_cache_response(reader.remote_cache, entry)
-                else:
+                if not (request.is_for_cache and cache is not None):
                     reader.read_ahead(request)
-
-    def _start_cache_response(self, cache: RemoteCache, entry: QueuedRequest) -> "asyncio.Task[Response]":
-        self._reader.admit_response(entry.request)
-        return cache.start_response(entry)
+                elif not cache.is_in_memory(request):
+                    reader.admit_response(request, self._is_counted)
+                    self._wait_for_result(entry, cache.start_response(entry))
 
     def _read_data(
-        self, io: FileIO, request: RangeRequest, block_range: BlockRange | None
+        self, request: RangeRequest, block_range: BlockRange | None, skip_count: int, io: FileIO
     ) -> tuple[BlockRange, bytearray]:
         prefix = b""
         if block_range is None:
             block_range = self._reader.open_range(io, request)
-            prefix = format_prefix(block_range)
+            prefix = format_prefix(block_range, skip_count)
         return block_range, block_range.read_data(io, prefix, WRITE_BYTES)
 
-    def _send_data(self, block_range: BlockRange, data: bytearray) -> int:
-        if block_range.remaining_bytes:
-            self._range = block_range
-        else:
-            self._request = self._range = None
+    def _send_data(self, entry: QueuedRequest, block_range: BlockRange, data: bytearray) -> int:
+        if self._entry is None:
+            self._queue.remove_request(entry)
+        self._entry, self._range = (entry, block_range) if block_range.remaining_bytes else (None, None)
         self._transport.write(data)
         self._reader.statistics.sent_bytes += len(data)
         return len(data)
 
-    def _send_error(self, error: OSError | PinchError) -> None:
-        assert self._request is not None
+    def _send_error(self, entry: QueuedRequest, error: OSError | PinchError) -> int:
         if isinstance(error, OSError):
-            error = self._reader.convert_error(self._request, error)
-        if self._range is not None:
+            error = self._reader.convert_error(entry.request, error)
+        if self._entry is not None:
             self._transport.abort()  # The head promised more bytes.
-            return
-        self._send_message(get_error_status(error), str(error).encode())
+            return 0
+        return self._send_response(entry, (get_error_status(error), [str(error).encode()]))
 
-    def _send_message(self, status: int, body: bytes) -> None:
-        self._request = None
-        self._transport.write(format_response_head(status, len(body)) + body)
-
-    def _finish_blocking_read(self, future: "asyncio.Future[tuple[BlockRange, bytearray]]") -> None:
-        error = future.exception()
-        if self._transport.is_closing():
-            return
-        if isinstance(error, OSError | PinchError):
-            self._send_error(error)
-        else:
-            self._send_data(*future.result())
-        self._resume_serving()
-
-    def _finish_cache_response(self, task: "asyncio.Task[Response]") -> None:
-        if not (task.cancelled() or self._transport.is_closing()):
-            self._send_cache_response(task)
-            self._resume_serving()
-
-    def _send_cache_response(self, task: "asyncio.Task[Response]") -> None:
-        status, parts = task.result()
+    def _send_response(self, entry: QueuedRequest, response: Response) -> int:
+        status, parts = response
         length = sum(map(len, parts))
         if status == 200:
             self._reader.statistics.sent_bytes += length
-        self._request = None
-        self._transport.write(b"".join([format_response_head(status, length), *parts]))
-
-    def _yield_turn(self) -> None:
-        self._is_waiting = True
-        asyncio.get_running_loop().call_soon(self._resume_serving)
-
-    def _resume_serving(self) -> None:
-        self._is_waiting = self._is_fetching = False
-        self._serve_requests()
+        head = format_response_head(status, length, self._queue.count_skipped(entry))
+        self._queue.remove_request(entry)
+        self._transport.write(b"".join([head, *parts]))
+        return max(length, MESSAGE_COST_BYTES)
 
     def _set_counted(self, is_counted: bool) -> None:
         self._reader.active_response_count += is_counted - self._is_counted
@@ -235,7 +227,7 @@ class ReadProtocol(asyncio.Protocol):
         self._first_request_timer.cancel()
         self._set_counted(False)
         self._set_reading_paused(False)
-        self._is_waiting = True
+        self._is_detached = True
         fallback = self._create_fallback()
         self._transport.set_protocol(fallback)
         fallback.connection_made(self._transport)

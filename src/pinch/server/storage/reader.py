@@ -6,26 +6,24 @@ import errno
 import os
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.transport.tokens import TokenVerifier
-from pinch.model.chunk_request import RangeRequest
+from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Offer, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.model.token_bucket import TokenBucket
 from pinch.server.node.disk import is_disk_fault
-from pinch.server.storage.cached_io import BlockingIO, CachedIO
+from pinch.server.storage.cached_io import BlockingIO, CachedIO, ThrottledIO
 from pinch.server.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
 from pinch.server.storage.hot_chunks import HotChunks
+from pinch.server.storage.priority import DiskScheduler, WriteScheduler
 from pinch.server.storage.remote_cache import RemoteCache
 
-READ_THREAD_COUNT = 32
-MAX_READAHEAD_CALL_COUNT = 24
 MAX_ACTIVE_RESPONSES = 1024
 MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
 # Zeros, with which a worker opens a new connection's congestion window. A herd gets little of them.
@@ -129,32 +127,45 @@ class ChunkReader:
         hot_chunks: HotChunks | None = None,
         remote_cache: RemoteCache | None = None,
     ) -> None:
-        self.hot_chunks = hot_chunks
+        self._hot_chunks = hot_chunks
         self.remote_cache = remote_cache
         self.statistics = ReadStatistics()
         self._padding_blocks = TokenBucket(PADDING_BURST_BLOCKS, PADDING_BLOCKS_PER_SECOND)
         self.cached_io = CachedIO(store.data_directory)
         self.blocking_io = BlockingIO()
+        self.throttled_io = ThrottledIO()
+        self.write_scheduler = WriteScheduler()
+        self.disk_scheduler = DiskScheduler()
         self.active_response_count = 0  # Responses that are waiting for the disk or for their client.
         self._store = store
         self._verifier = verifier
         self._create_missing_error = create_missing_error
-        # Separate from the default executor, so that reads never queue behind fsync.
-        self._executor = ThreadPoolExecutor(READ_THREAD_COUNT, "read")
-        self._thread_calls: set[asyncio.Future[Any]] = set()
 
-    def authorize_request(self, authorization: str, request: RangeRequest) -> None:
-        self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
+    def authorize_request(self, authorization: str, request: RangeRequest) -> str:
+        """Return the user whose token obtained the capability."""
+        claims = self._verifier.verify_header(authorization)
+        claims.require_dataset_id("read", request.dataset_id)
         self._verifier.check_lease()
+        return claims.subject
 
-    def admit_request(self, authorization: str, request: RangeRequest) -> None:
-        self.authorize_request(authorization, request)
+    def admit_request(self, authorization: str, request: RangeRequest) -> str:
+        user = self.authorize_request(authorization, request)
         self.statistics.request_count += 1
+        return user
 
-    def admit_response(self, request: RangeRequest) -> None:
-        """Shed padding first, then prefetch. A redirect costs less than a refusal."""
+    def find_redirect(
+        self, request: RangeRequest, authorization: str, offer: Offer | None
+    ) -> Redirect | None:
+        if self._hot_chunks is None or not request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES):
+            return None
+        redirect = self._hot_chunks.route_request(request, authorization, offer, time.monotonic())
+        self.statistics.redirect_count += redirect is not None
+        return redirect
+
+    def admit_response(self, request: RangeRequest, is_counted: bool = False) -> None:
+        """Shed padding first, then prefetch. is_counted says that active_response_count includes it."""
         limit = MAX_ACTIVE_RESPONSES_FOR_PREFETCH if request.is_prefetch else MAX_ACTIVE_RESPONSES
-        if self.active_response_count >= limit or (
+        if self.active_response_count - is_counted >= limit or (
             request.digest_hex == PADDING_DIGEST_HEX
             and not self._padding_blocks.take_tokens(request.block_count, time.monotonic())
         ):
@@ -173,10 +184,13 @@ class ChunkReader:
             with contextlib.suppress(OSError, PinchError):
                 self.open_range(self.blocking_io, request)
 
-        if len(self._thread_calls) < MAX_READAHEAD_CALL_COUNT:
-            self.run_in_thread(request, open_range)
+        scheduler = self.disk_scheduler
+        if scheduler.has_free_call and not (request.is_prefetch and scheduler.is_contended):
+            self.run_in_thread(request, open_range, is_prefetch=True)
 
-    def run_in_thread(self, request: RangeRequest, function: Callable[[], T]) -> "asyncio.Future[T]":
+    def run_in_thread(
+        self, request: RangeRequest, function: Callable[[], T], user: str = "", is_prefetch: bool = False
+    ) -> "asyncio.Future[T]":
         def read_file() -> T:
             disk = self._store.disk
             try:
@@ -188,17 +202,14 @@ class ChunkReader:
                 disk.check_directories()
                 raise
 
-        future = asyncio.get_running_loop().run_in_executor(self._executor, read_file)
-        self._thread_calls.add(future)
-        future.add_done_callback(self._thread_calls.remove)
-        return future
+        return self.disk_scheduler.submit_read(read_file, user, is_prefetch)
 
     def convert_error(self, request: RangeRequest, error: OSError) -> PinchError:
         if isinstance(error, FileNotFoundError):
             return self._create_missing_error(request)
         if is_disk_fault(error) and not self._store.disk.failure:
             # Verification quarantines the file, which starts its repair.
-            self._executor.submit(
+            self.disk_scheduler.executor.submit(
                 self._store.read_chunk, request.dataset_id, bytes.fromhex(request.digest_hex)
             )
         return UnavailableError(f"cannot read chunk {request.digest_hex}: {error.strerror}")

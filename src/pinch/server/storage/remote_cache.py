@@ -8,6 +8,7 @@ import contextlib
 import ssl
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 from pinch.common.errors import UsageError
 from pinch.common.transport.connection import BufferedResponse, ResponseError
@@ -33,6 +34,11 @@ MAX_RESPONSE_BYTES = (MAX_PEER_REQUEST_BLOCKS + 1) * BLOCK_BYTES  # With the blo
 MAX_UNWRITTEN_BLOCKS = 2048  # Further fills are served without being stored.
 
 
+class Fill(NamedTuple):
+    future: "asyncio.Future[dict[bytes, Block]]"
+    is_prefetch: bool
+
+
 class RemoteCache:
     def __init__(
         self, store: BlockStore, tls_context: ssl.SSLContext, get_cluster_map: Callable[[], ClusterMap]
@@ -42,7 +48,7 @@ class RemoteCache:
         self._sources = SourcePool(tls_context)
         self._corruption_reporter = CorruptionReporter(tls_context)
         self._get_cluster_map = get_cluster_map
-        self._fills: dict[bytes, asyncio.Future[dict[bytes, Block]]] = {}  # Until the block is stored.
+        self._fills: dict[bytes, Fill] = {}  # Until the block is stored.
         self._writes: set[asyncio.Task[None]] = set()
         self._unwritten_blocks = 0
 
@@ -56,56 +62,83 @@ class RemoteCache:
                 if not (connection.is_connected or connection.handlers):
                     connection.close("timed out")
 
+    def is_in_memory(self, request: RangeRequest) -> bool:
+        return self.store.is_in_memory and bool(self._list_stored_keys(request))
+
+    def read_cached_response(self, request: RangeRequest) -> Response | None:
+        """Return None if the response would have to wait for the disk or for a fill."""
+        with contextlib.suppress(BlockingIOError):
+            if (keys := self._list_stored_keys(request)) and len(
+                blocks := self.store.read_cached_blocks(keys)
+            ) == len(keys):
+                return self._create_response(keys, blocks)
+        return None
+
     def start_response(self, entry: QueuedRequest) -> "asyncio.Task[Response]":
         """A request that states no chunk size cannot be verified, and is only forwarded."""
         request = entry.request
-        size = request.chunk_size or CHUNK_BYTES
-        max_count = min(MAX_PEER_REQUEST_BLOCKS, count_blocks(size) - request.first_block)
-        if size > CHUNK_BYTES or not 1 <= request.block_count <= max_count or request.sharing > IS_REDIRECTED:
-            raise UsageError(f"a cache serves 1 to {MAX_PEER_REQUEST_BLOCKS} blocks inside one chunk")
+        _check_request(request)
         return asyncio.create_task(
             self._read_blocks(entry) if request.chunk_size else self._fetch_range(entry, request, {})
         )
+
+    def _list_stored_keys(self, request: RangeRequest) -> list[bytes]:
+        """Return none unless the store has all blocks."""
+        _check_request(request)
+        keys = _list_keys(request) if request.chunk_size else []
+        return keys if all(key in self.store for key in keys) else []
+
+    def _create_response(
+        self, keys: list[bytes], blocks: dict[bytes, Block], filled_bytes: int = 0
+    ) -> Response:
+        data = [blocks[key][1] for key in keys]
+        self.hit_bytes += sum(map(len, data)) - filled_bytes
+        return 200, [blocks[keys[0]][0], *data]
 
     async def _read_blocks(self, entry: QueuedRequest) -> Response:
         keys = _list_keys(entry.request)
         blocks: dict[bytes, Block] = {}
         filled_bytes = 0
+
+        def can_await_fill(key: bytes) -> bool:
+            """Demand repeats a prefetch fill, which may be at the end of the replica's queue."""
+            fill = self._fills.get(key)
+            return fill is not None and (fill.is_prefetch <= entry.request.is_prefetch or fill.future.done())
+
         while missing := [key for key in keys if key not in blocks]:
-            if missing[0] in self._fills:
-                if not (filled := await self._fills[missing[0]]):
+            if can_await_fill(missing[0]):
+                if not (filled := await self._fills[missing[0]].future):
                     return BAD_GATEWAY_STATUS, [b"another request's fill of these blocks has failed"]
                 blocks |= filled
             elif missing[0] in self.store:
                 blocks |= await self.store.read_blocks(missing)
             else:
                 start = stop = keys.index(missing[0])
-                while stop < len(keys) and not (keys[stop] in self._fills or keys[stop] in self.store):
+                while stop < len(keys) and not (can_await_fill(keys[stop]) or keys[stop] in self.store):
                     stop += 1
                 status, parts = await self._fill_blocks(entry, keys[start:stop], blocks)
                 if status != 200:
                     return status, parts
                 filled_bytes += sum(len(blocks[key][1]) for key in keys[start:stop] if key in missing)
-        data = [blocks[key][1] for key in keys]
-        self.hit_bytes += sum(map(len, data)) - filled_bytes
-        return 200, [blocks[keys[0]][0], *data]
+        return self._create_response(keys, blocks, filled_bytes)
 
     async def _fill_blocks(
         self, entry: QueuedRequest, keys: list[bytes], blocks: dict[bytes, Block]
     ) -> Response:
-        fill = asyncio.get_running_loop().create_future()
+        fill = Fill(asyncio.get_running_loop().create_future(), entry.request.is_prefetch)
         self._fills |= dict.fromkeys(keys, fill)
         request = entry.request._replace(first_block=KEY.unpack(keys[0])[3], block_count=len(keys), sharing=0)
         filled: dict[bytes, Block] = {}
         response = await self._fetch_range(entry, request, filled)
-        fill.set_result(filled)
+        fill.future.set_result(filled)
         blocks |= filled
         self._unwritten_blocks += len(keys)
 
         def end_fill(_: object = None) -> None:
             self._unwritten_blocks -= len(keys)
             for key in keys:
-                del self._fills[key]
+                if self._fills.get(key) is fill:
+                    del self._fills[key]
 
         if filled and self._unwritten_blocks <= MAX_UNWRITTEN_BLOCKS:
             self._writes.add(write := asyncio.create_task(self.store.write_blocks(filled)))
@@ -175,6 +208,13 @@ class RemoteCache:
             return response.future.result()
         finally:
             source.queued_blocks -= request.block_count
+
+
+def _check_request(request: RangeRequest) -> None:
+    size = request.chunk_size or CHUNK_BYTES
+    max_count = min(MAX_PEER_REQUEST_BLOCKS, count_blocks(size) - request.first_block)
+    if size > CHUNK_BYTES or not 1 <= request.block_count <= max_count or request.sharing > IS_REDIRECTED:
+        raise UsageError(f"a cache serves 1 to {MAX_PEER_REQUEST_BLOCKS} blocks inside one chunk")
 
 
 def _list_keys(request: RangeRequest) -> list[bytes]:
