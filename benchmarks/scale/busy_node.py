@@ -1,0 +1,158 @@
+"""Measures a small job on one storage node that another user's prefetch saturates, for several builds."""
+
+import asyncio
+import contextlib
+import os
+import random
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import click
+import psutil
+
+from benchmarks.cgroup import find_parent_cgroup
+from benchmarks.cluster.fixtures import create_cluster, create_source
+from benchmarks.cluster.serve import Server, evict_files
+from benchmarks.scale.samples import format_distribution
+from pinch.common.transport.connection import Connection, DiscardedResponse
+from pinch.common.transport.tls import create_client_context
+from pinch.common.transport.tokens import TokenSigner, create_claims
+from pinch.model.chunk_request import RangeRequest
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES
+from pinch.tools.cluster.provisioning import load_credentials
+
+SCAN_BLOCKS = 16
+SCAN_DEPTH = 4
+SCAN_PROCESS_COUNT = 2
+DEMAND_INTERVAL_SECONDS = 0.005
+EVICTION_INTERVAL_SECONDS = 0.5
+# The small job: whether it makes demand reads, and whether it prefetches on the same connection.
+JOBS = {"demand": (True, False), "demand behind its prefetch": (True, True), "prefetch": (False, True)}
+
+
+def run_client(server, token, connection_count, has_demand, has_prefetch, seconds):
+    """Return the seconds of each demand read of one block, and the bytes that were prefetched."""
+    durations, prefetch_durations = [], []
+
+    async def read_until(deadline, connection, block_count, is_prefetch):
+        while (start_time := time.monotonic()) < deadline:
+            path, first_block = (
+                random.choice(server.chunk_paths),
+                random.randrange(0, BLOCKS_PER_CHUNK, block_count),
+            )
+            request = RangeRequest(path.parts[-3], path.name, first_block, block_count, 1, is_prefetch)
+            response = DiscardedResponse(CHUNK_BYTES)
+            connection.send("GET", request.format_target(), token, None, response)
+            status, _ = await response.future
+            assert status == 200, status
+            if not is_prefetch:
+                durations.append(time.monotonic() - start_time)
+                await asyncio.sleep(DEMAND_INTERVAL_SECONDS)
+            elif time.monotonic() < deadline:
+                prefetch_durations.append(time.monotonic() - start_time)
+
+    async def run_connections():
+        context, deadline = create_client_context(server.config.ca_certificate), time.monotonic() + seconds
+        streams = [(SCAN_BLOCKS, True)] * SCAN_DEPTH * has_prefetch + [(1, False)] * has_demand
+        connections = [Connection(server.address, context) for _ in range(connection_count)]
+        for connection in connections:
+            await connection.wait_until_settled()
+        await asyncio.gather(
+            *(read_until(deadline, item, *stream) for item in connections for stream in streams)
+        )
+        for connection in connections:
+            connection.close("finished")
+
+    asyncio.run(run_connections())
+    return durations, len(prefetch_durations) * SCAN_BLOCKS * BLOCK_BYTES
+
+
+@contextlib.contextmanager
+def throttle_disk(server, bytes_per_second):
+    """Limit the node's reads with a blkio cgroup (v1), and keep its chunks out of the page cache."""
+    membership = Path(f"/proc/{server.process_id}/cgroup").read_text()
+    parent, _ = find_parent_cgroup(membership, Path("/sys/fs/cgroup"), "blkio")
+    (cgroup := parent / f"pinch-benchmark-{server.process_id}").mkdir()
+    device, has_ended = server.chunk_paths[0].stat().st_dev, threading.Event()
+
+    def evict_until_end():
+        while not has_ended.wait(EVICTION_INTERVAL_SECONDS):
+            evict_files(server.chunk_paths)
+
+    try:
+        limit = f"{os.major(device)}:{os.minor(device)} {bytes_per_second}"
+        (cgroup / "blkio.throttle.read_bps_device").write_text(limit)
+        (cgroup / "cgroup.procs").write_text(str(server.process_id))
+        evict_files(server.chunk_paths)
+        threading.Thread(target=evict_until_end).start()
+        yield
+    finally:
+        has_ended.set()
+        (parent / "cgroup.procs").write_text(str(server.process_id))
+        cgroup.rmdir()
+
+
+def measure_job(server, tokens, job, scan_count, seconds):
+    process = psutil.Process(server.process_id)
+    cpu_seconds = sum(process.cpu_times()[:2])
+    with ProcessPoolExecutor(SCAN_PROCESS_COUNT + 1) as executor:
+        scans = [
+            executor.submit(
+                run_client, server, tokens[0], scan_count // SCAN_PROCESS_COUNT, False, True, seconds
+            )
+            for _ in range(SCAN_PROCESS_COUNT)
+        ]
+        durations, own_bytes = executor.submit(run_client, server, tokens[1], 1, *JOBS[job], seconds).result()
+        scan_bytes = sum(scan.result()[1] for scan in scans)
+    total_bytes = scan_bytes + own_bytes + len(durations) * BLOCK_BYTES
+    return (
+        f"{job} beside {scan_count} scans: ms {format_distribution(durations, 1e-3)}, "
+        f"mean {1e3 * sum(durations) / max(len(durations), 1):.2f}; "
+        f"MB/s {own_bytes / seconds / 1e6:.0f} and {scan_bytes / seconds / 1e6:.0f}; "
+        f"{(sum(process.cpu_times()[:2]) - cpu_seconds) / total_bytes * 1e9:.2f} CPU s/GB"
+    )
+
+
+@click.command(help=__doc__)
+@click.argument("directory", type=click.Path(exists=True, path_type=Path))
+@click.option("--host", help="A name or non-loopback address of this machine turns TLS on.")
+@click.option("--compare", multiple=True, help="The Python interpreter of another build of Pinch.")
+@click.option("--scans", "scan_count", default=32, show_default=True, help="The other user's connections.")
+@click.option("--disk-rate", "disk_bytes_per_second", type=int, help="Bytes a second. Needs root.")
+@click.option("--chunks", "chunk_count", default=128, show_default=True)
+@click.option("--seconds", default=4.0, show_default=True)
+@click.option("--repeats", "repeat_count", default=3, show_default=True)
+def main(directory, host, compare, scan_count, disk_bytes_per_second, chunk_count, seconds, repeat_count):
+    with contextlib.ExitStack() as stack, create_source(directory, chunk_count, CHUNK_BYTES) as source:
+        builds = []
+        for python in (*compare, sys.executable):
+            cluster, config, cluster_directory = stack.enter_context(
+                create_cluster(directory, 2, host, python=python)
+            )
+            environment = os.environ | {"PINCH_CONFIG": str(cluster_directory / "client.toml")}
+            subprocess.run([python, "-m", "pinch", "publish", source, "study"], env=environment, check=True)
+            node = cluster.nodes[-1]
+            paths = Path(node.data_directory).glob("chunks/*/*/*")
+            server = Server(
+                node.address, node.pid, config, [path for path in paths if path.stat().st_size > CHUNK_BYTES]
+            )
+            signer = TokenSigner(load_credentials(cluster_directory).signing_key)
+            dataset_id = server.chunk_paths[0].parts[-3]
+            tokens = [
+                signer.create_capability("read", dataset_id, holder=create_claims("read", user))
+                for user in ("scanning-user", "small-user")
+            ]
+            builds.append((python, server, tokens))
+            if disk_bytes_per_second:
+                stack.enter_context(throttle_disk(server, disk_bytes_per_second))
+        for job, count in [("demand", 0), *((job, scan_count) for job in JOBS)]:
+            for python, server, tokens in builds * repeat_count:
+                print(f"{measure_job(server, tokens, job, count, seconds)}: {python}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
