@@ -45,6 +45,7 @@ class SourcePool:
         self._tls_context = tls_context
         self._sources: dict[tuple[str, bytes], Source] = {}
         self._connections: dict[Source, Connection] = {}  # Least recently used first.
+        self._permanent_sources: set[Source] = set()
 
     def get_source(self, address: str, fingerprint: bytes = b"") -> Source:
         key = address, fingerprint
@@ -68,6 +69,12 @@ class SourcePool:
         self._connections[source] = source.connection
         return source.connection
 
+    def open_permanent_connections(self, addresses: list[str]) -> list[Connection]:
+        """These are not closed for being idle."""
+        sources = list(map(self.get_source, addresses))
+        self._permanent_sources = set(sources)
+        return list(map(self.get_connection, sources))
+
     def list_silences(self) -> list[tuple[Source, Connection, float]]:
         """Return each connection that owes a response, with the seconds since it last received anything."""
         now = time.monotonic()
@@ -78,7 +85,11 @@ class SourcePool:
         ]
 
     def _close_idle_connections(self) -> None:
-        idle_sources = [source for source, connection in self._connections.items() if not connection.handlers]
+        idle_sources = [
+            source
+            for source, connection in self._connections.items()
+            if not (connection.handlers or source in self._permanent_sources)
+        ]
         for source in idle_sources[:-MAX_IDLE_CONNECTION_COUNT]:
             self._connections.pop(source).close("idle")
             source.connection = None

@@ -7,7 +7,9 @@ from typing import Generic, NamedTuple, Protocol, TypeVar
 from pinch.model.placement import ClusterMap
 from pinch.policy.routing.tier import CacheTier
 
-COLD_CONNECTION_BLOCKS = 32  # A new connection costs as much time as this many queued blocks.
+COLD_CONNECTION_BLOCKS = 32  # What a new connection costs a node.
+# A new connection or a forwarding proxy counts as this many queued blocks, so one replica sends a chunk.
+DETOUR_BLOCKS = 64
 
 
 class SourceState(Protocol):
@@ -73,7 +75,7 @@ class Router(Generic[S]):
             if (source := self._get_source(address)) in excluded:
                 continue
             route, is_avoided = Route(source, name), source.is_avoided(now)
-            if index < len(nodes) and not self.tier.prefers_replica(source.is_warm, is_small):
+            if index < len(nodes) and not self.tier.prefers_replica(source.is_warm, is_small, is_prefetch):
                 addresses = self.tier.choose_storage_caches(cluster_map, nodes[index])
                 # A herd that left its slow caches would overload the replicas with handshakes.
                 needs_cache = not (source.is_warm or self.tier.may_connect_directly)
@@ -81,9 +83,8 @@ class Router(Generic[S]):
                     cache := find_cache([item for item in addresses if item not in names], needs_cache)
                 ):
                     route, source = Route(cache, None, index, is_small), cache
-            load = (
-                source.queued_blocks + COLD_CONNECTION_BLOCKS * (not source.is_warm) + self._random.random()
-            )
+            detour_count = (not source.is_warm) + (route.replica_name is None and not route.is_cached)
+            load = source.queued_blocks + DETOUR_BLOCKS * detour_count + self._random.random()
             # All readers of a small range ask the same partition, whose cache then has it.
             is_preferred = index < min(1 if route.is_cached else preferred_count, len(nodes))
             cost = (is_avoided, 0 if is_preferred else index, load)

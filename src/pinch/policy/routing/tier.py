@@ -16,9 +16,11 @@ PROXIES_PER_PARTITION = 16  # Fewer would be hot spots. Each costs a connection 
 CACHES_PER_CHUNK = 2  # The second is for when the first fails.
 NEAR_ROUND_TRIP_SECONDS = 0.008  # Above this, a new connection costs more than a cache's extra hop.
 # Connections to replicas that only save time. The rest of MAX_CONNECTION_COUNT is left for failover.
-INITIAL_DIRECT_CONNECTIONS = 8
-# Blocks that pass through a storage node are sent twice, so a long run earns further connections.
-BLOCKS_PER_DIRECT_CONNECTION = 4096
+MAX_CONNECTION_CREDIT = 8
+# Forwarding this many blocks costs the CPU time of a handshake, so delivering them earns one.
+BLOCKS_PER_DIRECT_CONNECTION = 32
+# A far run's first blocks are forwarded: until its windows have grown, it waits for its prefetch too.
+FORWARDED_START_BLOCKS = 512
 # Prefetch bypasses a cache node whose response took longer than a fill, so that demand reads find no queue.
 SLOW_RESPONSE_ROUND_TRIPS = 2
 BYPASS_RESPONSE_TIMES = 16
@@ -33,7 +35,8 @@ class CacheTier:
         self.round_trip_seconds = 0.0  # To the cluster.
         self._machine_key = machine_key
         self._partition_count = partition_count
-        self._connection_credit: float = INITIAL_DIRECT_CONNECTIONS
+        self._connection_credit: float = MAX_CONNECTION_CREDIT
+        self._delivered_blocks = 0
         self._addresses: list[str] = []
         self._partition_indexes: dict[StorageNode, int] = {}
         self._epoch = -1
@@ -85,13 +88,17 @@ class CacheTier:
     def may_connect_directly(self) -> bool:
         return self._connection_credit >= 1 or not self._addresses
 
-    def prefers_replica(self, is_warm: bool, is_small: bool) -> bool:
-        """Whether a request should bypass the storage nodes that act as caches."""
+    def prefers_replica(self, is_warm: bool, is_small: bool, is_prefetch: bool) -> bool:
+        """Whether a request should bypass the proxies, through which its blocks would be sent twice."""
         is_near = self.round_trip_seconds < NEAR_ROUND_TRIP_SECONDS
-        return is_near and not is_small and (is_warm or self.may_connect_directly)
+        may_wait = is_near or (is_prefetch and self._delivered_blocks >= FORWARDED_START_BLOCKS)
+        return is_warm or (may_wait and not is_small and self.may_connect_directly)
 
-    def record_forwarding(self, block_count: int) -> None:
-        self._connection_credit += block_count / BLOCKS_PER_DIRECT_CONNECTION
+    def record_delivery(self, block_count: int) -> None:
+        """Count blocks that a replica has sent, directly or forwarded. Those of peers earn no connection."""
+        self._delivered_blocks += block_count
+        credit = self._connection_credit + block_count / BLOCKS_PER_DIRECT_CONNECTION
+        self._connection_credit = min(credit, MAX_CONNECTION_CREDIT)
 
     def record_direct_connection(self) -> None:
         self._connection_credit = max(self._connection_credit - 1, 0)

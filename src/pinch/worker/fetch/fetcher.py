@@ -81,8 +81,7 @@ class Fetcher:
 
     def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
         """Connect to the caches, or to every node of a small cluster, while the analysis starts."""
-        sources = map(self._sources.get_source, self.tier.list_warm_addresses(cluster_map))
-        return list(map(self._sources.get_connection, sources))
+        return self._sources.open_permanent_connections(self.tier.list_warm_addresses(cluster_map))
 
     def set_cache_nodes(self, addresses_by_site: dict[str, list[str]]) -> None:
         self.tier.site_addresses = addresses_by_site.get(self.site, [])
@@ -227,6 +226,7 @@ class Fetcher:
                 return
         elif outcome.error is None:
             route.source.failure_count = 0
+            self.tier.record_delivery(len(outcome.written_indexes))
         else:
             self._record_replica_failure(attempt, outcome, route.replica_name, now)
         transfer.active_sources.discard(route.source)
@@ -279,7 +279,7 @@ class Fetcher:
         if attempt.route.is_cached:
             self.sharing.bytes_from_caches += outcome.delivered_bytes
         elif outcome.delivered_bytes:
-            self.tier.record_forwarding(attempt.block_count)
+            self.tier.record_delivery(attempt.block_count)
         if outcome.error is None:
             attempt.route.source.failure_count = 0
             self.tier.record_response(attempt.route.source.address, now - attempt.start_time, now)
