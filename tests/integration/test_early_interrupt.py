@@ -53,8 +53,8 @@ if "pinch.worker.agent.process" in sys.orig_argv:
     request_admission, close_agent = admission.request_admission, agent.Agent.close
     is_closing = asyncio.Event()
 
-    async def request_with_delay(metadata, token, request):
-        result = await request_admission(metadata, token, request)
+    async def request_with_delay(*arguments):
+        result = await request_admission(*arguments)
         if result.version.label == os.environ["DELAYED_LABEL"]:
             open("registered", "w").close()
             await is_closing.wait()

@@ -158,7 +158,8 @@ def test_bad_configuration_is_named(cluster, version, tmp_path, field, exit_stat
     old, new = (cluster.config.token, "wrong") if field == "token" else ("127.0.0.1:", "127.0.0.2:")
     (tmp_path / "client.toml").write_text(cluster.config_file.read_text().replace(old, new))
     variables = {"PINCH_CONFIG": str(tmp_path / "client.toml")}
-    outcome = Analysis(cluster, version.label, "", tmp_path, variables=variables).finish(exit_status)
+    options = ["--stall-timeout", "1"]
+    outcome = Analysis(cluster, version.label, "", tmp_path, options, variables=variables).finish(exit_status)
     assert message in outcome.stderr
     assert outcome.stderr.count("\n") == 1
 

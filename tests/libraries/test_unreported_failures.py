@@ -247,13 +247,13 @@ def test_script_under_ipython_is_no_console(cluster, label, tmp_path, kind):
     assert result.returncode == (69 if kind == "main" else KILLED)
 
 
-@pytest.mark.parametrize("function_name", ["open", "resolve"])
+@pytest.mark.parametrize("call", ["open(LABEL, stall_timeout=3)", "resolve(LABEL)"])
 @pytest.mark.node_fault
-def test_unreachable_cluster_ends_the_script(create_cluster, tmp_path, function_name):
+def test_unreachable_cluster_ends_the_script(create_cluster, tmp_path, call):
     cluster = create_cluster(2)
     label = cluster.publish_files({"data.bin": CONTENT}).label
     cluster.kill_nodes(*cluster.metadata_names)
-    body = f"import pinch\nwith contextlib.suppress(BaseException): pinch.{function_name}(LABEL)"
+    body = f"import pinch\nwith contextlib.suppress(BaseException): pinch.{call}"
     result = run_script(cluster, create_script(body), tmp_path, label)
     assert (result.returncode, result.stdout) == (69, "") and "the run failed" in result.stderr, result.stderr
 

@@ -59,7 +59,7 @@ from pinch.worker.run.spare_agent import load_config_once
     type=click.FloatRange(0, min_open=True),
     default=DEFAULT_STALL_TIMEOUT_SECONDS,
     show_default=True,
-    help="How long a read may wait without progress before the run fails.",
+    help="How long a read, or the admission, may wait without progress before the run fails.",
 )
 @click.option("--no-prefetch", is_flag=True, help="Fetch on demand only.")
 @click.option("--no-mount", is_flag=True, help="Do not mount; the analysis reads through pinch.open.")

@@ -2,10 +2,19 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import ssl
+import time
 
-from pinch.common.errors import AdmissionError, PinchError, UsageError
+from pinch.common.errors import (
+    AdmissionError,
+    PinchError,
+    ProtocolMismatchError,
+    UnavailableError,
+    UsageError,
+)
+from pinch.common.system.notices import print_notice
 from pinch.common.transport.failover import NoResponseError
 from pinch.common.transport.tls import create_client_context
 from pinch.model.names import LATEST_TAG, parse_reference
@@ -15,7 +24,7 @@ from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS, MetadataCl
 from pinch.worker.ipc.enclosing_run import EnclosingRun, PinnedReference
 from pinch.worker.ipc.settings import AgentSettings
 
-ADMISSION_TIMEOUT_SECONDS = 20
+ADMISSION_TIMEOUT_SECONDS = 20  # Of one attempt. The next one replaces silent connections.
 
 
 class AdmissionClient:
@@ -57,14 +66,31 @@ class AdmissionClient:
         run_id = os.urandom(16).hex()
         request = AdmissionRequest(name, version, run_id, self._settings.trace_query)
         with pinned.require_version():
-            return await request_admission(self.metadata, self._settings.config.token, request), run_id
+            token, stall_timeout = self._settings.config.token, self._settings.stall_timeout
+            # A run without a stall timeout belongs to a service or a standalone mount, which retries itself.
+            retry_seconds = 0 if math.isinf(stall_timeout) else stall_timeout
+            return await request_admission(self.metadata, token, request, retry_seconds), run_id
 
 
-async def request_admission(metadata: MetadataClient, token: str, request: AdmissionRequest) -> Admission:
-    try:
-        return await metadata.call("POST", "/v1/runs", token, request, Admission, ADMISSION_TIMEOUT_SECONDS)
-    except NoResponseError as error:  # In a large burst, replicas are too late even to answer "busy".
-        raise AdmissionError(
-            f"the cluster is overloaded or cut off, and has not answered in {ADMISSION_TIMEOUT_SECONDS} s "
-            f"({error}): submit the run again later"
-        ) from None
+async def request_admission(
+    metadata: MetadataClient, token: str, request: AdmissionRequest, retry_seconds: float = 0
+) -> Admission:
+    """While no replica is available, start further attempts for retry_seconds."""
+    start_time, has_printed_notice = time.monotonic(), False
+    while True:
+        try:
+            return await metadata.call(
+                "POST", "/v1/runs", token, request, Admission, ADMISSION_TIMEOUT_SECONDS
+            )
+        except UnavailableError as error:
+            elapsed_seconds = time.monotonic() - start_time
+            if elapsed_seconds >= retry_seconds and isinstance(error, NoResponseError):
+                raise AdmissionError(  # In a large burst, replicas are too late even to answer "busy".
+                    f"the cluster is overloaded or cut off, and has not answered in {elapsed_seconds:.0f} s "
+                    f"({error}): submit the run again later"
+                ) from None
+            if elapsed_seconds >= retry_seconds or isinstance(error, ProtocolMismatchError):
+                raise
+            if not has_printed_notice:
+                has_printed_notice = True
+                print_notice(f"{error}. Waiting for admission up to the stall timeout, {retry_seconds:g} s")

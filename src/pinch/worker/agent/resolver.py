@@ -17,7 +17,7 @@ from pinch.worker.ipc.settings import AgentSettings
 
 async def resolve_reference(reference: str) -> str | Failure:
     try:
-        client = AdmissionClient(AgentSettings(load_client_config(), None), None, None)
+        client = AdmissionClient(AgentSettings(load_client_config(), None, stall_timeout=0), None, None)
         with contextlib.closing(client.metadata) as metadata:
             admission, run_id = await client.get_admission(*parse_reference(reference))
             await metadata.end_run(admission.version.dataset_id, run_id, admission.capability)
