@@ -1,5 +1,6 @@
 """The storage nodes and peers that a process fetches chunks from: their connections, queues and failures."""
 
+import resource
 import ssl
 import time
 from dataclasses import dataclass
@@ -7,7 +8,9 @@ from dataclasses import dataclass
 from pinch.common.transport.connection import Connection
 from pinch.common.transport.retries import draw_backoff_seconds
 
-MAX_IDLE_CONNECTION_COUNT = 96
+MAX_IDLE_PEER_COUNT = 96
+MAX_IDLE_NODE_COUNT = 768  # 27 kB each. They reach a replica of 95% of the chunks on 1,000 nodes.
+DESCRIPTORS_PER_IDLE_NODE = 4
 MAX_SOURCE_COUNT = 4096
 
 
@@ -62,7 +65,7 @@ class SourcePool:
     def get_connection(self, source: Source) -> Connection:
         self._connections.pop(source, None)
         if source.connection is None or source.connection.is_closed:
-            self._close_idle_connections()
+            self._close_idle_connections(is_peer=bool(source.fingerprint))
             source.connection = Connection(
                 source.address, self._tls_context, source.fingerprint, is_bulk=True
             )
@@ -84,12 +87,15 @@ class SourcePool:
             if connection.handlers
         ]
 
-    def _close_idle_connections(self) -> None:
+    def _close_idle_connections(self, is_peer: bool) -> None:
+        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        max_node_count = min(MAX_IDLE_NODE_COUNT, descriptor_count // DESCRIPTORS_PER_IDLE_NODE)
         idle_sources = [
             source
             for source, connection in self._connections.items()
-            if not (connection.handlers or source in self._permanent_sources)
+            if bool(source.fingerprint) == is_peer
+            and not (connection.handlers or source in self._permanent_sources)
         ]
-        for source in idle_sources[:-MAX_IDLE_CONNECTION_COUNT]:
+        for source in idle_sources[: -(MAX_IDLE_PEER_COUNT if is_peer else max_node_count)]:
             self._connections.pop(source).close("idle")
             source.connection = None

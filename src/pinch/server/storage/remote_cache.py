@@ -13,7 +13,7 @@ from typing import NamedTuple
 from pinch.common.errors import UsageError
 from pinch.common.transport.connection import BufferedResponse, ResponseError
 from pinch.common.transport.corruption import CorruptionReporter
-from pinch.common.transport.sources import MAX_IDLE_CONNECTION_COUNT, Source, SourcePool
+from pinch.common.transport.sources import Source, SourcePool
 from pinch.model.chunk_request import (
     BAD_GATEWAY_STATUS,
     IS_REDIRECTED,
@@ -54,7 +54,7 @@ class RemoteCache:
 
     async def connect_to_partition(self, node_name: str) -> None:
         """A handshake during a fill would triple the time of the read that waits for it."""
-        for address in list_proxied_addresses(self._get_cluster_map(), node_name)[:MAX_IDLE_CONNECTION_COUNT]:
+        for address in list_proxied_addresses(self._get_cluster_map(), node_name):
             if not (source := self._sources.get_source(address)).is_warm:
                 connection = self._sources.get_connection(source)
                 with contextlib.suppress(TimeoutError):  # One at a time, so that reads are served meanwhile.

@@ -132,7 +132,7 @@ class Fetcher:
         if route.replica_name is not None:
             transfer.errors.setdefault(route.replica_name, "no answer")
             if not route.source.is_warm:
-                self.tier.record_direct_connection()
+                self.tier.record_direct_connection(now)
         transfer.last_send_time = now
         self._send_request(transfer, route, now)
         return True
