@@ -30,6 +30,7 @@ class LiveRequest(msgspec.Struct, frozen=True):
     access_counts: Annotated[dict[int, int], msgspec.Meta(max_length=MAX_REPLY_SEGMENT_COUNT)]
     is_same_command: bool  # From the last reply. It says which trace access_counts refers to.
     known_run_ids: Annotated[list[Identifier], msgspec.Meta(max_length=16)]  # Omit these runs' segments.
+    agreed_count: Count = 0  # The first accesses of the program's trace that this run has made too.
 
 
 class LiveReply(msgspec.Struct, frozen=True):
@@ -37,6 +38,7 @@ class LiveReply(msgspec.Struct, frozen=True):
     is_same_command: bool  # Otherwise the segments are of the same program with other arguments.
     end: tuple[int, int]  # The index and access count of the last segment of the command's trace.
     delay_seconds: float  # Until the run's next request.
+    agreed_count: int = 0  # The highest that a run has reported for this trace.
 
 
 class LiveChange(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from pinch.model.access import Access
 from pinch.model.protocol import TraceSummary
 from pinch.model.trace import Segment
+from pinch.policy.predictors.agreement import count_access_blocks, count_equal_accesses
 
 MAX_TRACE_COUNT = 6
 MIN_SEGMENT_COUNT = 2
@@ -42,6 +43,8 @@ class TraceLibrary:
         self.closed_segment_count = 0
         self.arrival_count = 0  # How often the start of another run's trace has been loaded.
         self.live_segment_index = 0  # The last that a plan has reached in the live trace.
+        self.live_agreed_count = 0  # The first accesses of the live trace that a second run has made too.
+        self._agreed_blocks: dict[Position, int] = {}  # Until the next segment is added.
         self._source_counts: Counter[str | None] = Counter()
         self._capacity_bytes = capacity_bytes
         self._request_segment = request_segment
@@ -105,6 +108,7 @@ class TraceLibrary:
     def add_segment(self, run_id: str, index: int, segment: Segment | None) -> None:
         """None means that the segment is unavailable, and ends the trace there."""
         self._requested.discard((run_id, index))
+        self._agreed_blocks.clear()
         if segment is None:
             self._lost.add((run_id, index))
             return
@@ -139,6 +143,28 @@ class TraceLibrary:
             self._requested.add(key)
             self._request_segment(run_id, index)
         return None
+
+    def count_agreed_blocks(self, position: Position) -> int:
+        """Count the blocks from `position` on that a run of yet another command has read in the same order."""
+        run_id, segment_index, start = position
+        if position not in self._agreed_blocks and (segment := self._segments.get((run_id, segment_index))):
+            summary = self.summaries.get(run_id)
+            counts = [
+                count_equal_accesses(segment, start, other)
+                for other_id, other_summary in self.summaries.items()
+                if (summary is None or other_summary.query.command_key != summary.query.command_key)
+                and (other := self._segments.get((other_id, segment_index)))
+            ]
+            if (run_id, segment_index) == (LIVE_RUN_ID, 0):
+                counts.append(min(self.live_agreed_count, len(segment)) - start)
+            indexes = range(start, start + max(counts, default=0))
+            self._agreed_blocks[position] = count_access_blocks(segment, indexes)
+        return self._agreed_blocks.get(position, 0)
+
+    def count_live_agreement(self) -> int:
+        """Count the first accesses of the live trace that this run has made too."""
+        live, own = self._segments.get((LIVE_RUN_ID, 0)), self.open_segment
+        return count_equal_accesses(live, 0, own) if live and not self.closed_segment_count else 0
 
     def get_loaded_segments(self) -> list[tuple[str, int, Segment]]:
         """Return (run ID, index, segment): other runs by similarity, then this run, newest segment first."""

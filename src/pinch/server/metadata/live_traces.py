@@ -27,6 +27,7 @@ class LiveTrace:
     sole_run_id: str | None = None  # The only run that has uploaded to it, if there is only one.
     end: tuple[int, int] = (0, 0)
     extended_at: float = 0
+    agreed_count: int = 0
 
 
 class LiveTraceStore:
@@ -54,6 +55,7 @@ class LiveTraceStore:
         program_trace = self._traces.get((dataset_id, False, request.upload.program_key), LiveTrace())
         is_same_command = command_trace.sole_run_id != run_id
         trace = command_trace if is_same_command else program_trace
+        program_trace.agreed_count = max(program_trace.agreed_count, request.agreed_count)
         segments = []
         for index, access_count in request.access_counts.items():
             if index in trace.segments:
@@ -63,7 +65,7 @@ class LiveTraceStore:
                     segments.append(segment)
         schedule = self._leader_schedule if is_leader else self._follower_schedule
         delay_seconds = max(schedule.reserve_delay(), MIN_INTERVAL_SECONDS)
-        return LiveReply(segments, is_same_command, command_trace.end, delay_seconds)
+        return LiveReply(segments, is_same_command, command_trace.end, delay_seconds, trace.agreed_count)
 
     def _merge_segment(self, key: TraceKey, run_id: str, segment: LiveSegment) -> bool:
         trace = self._traces.setdefault(key, LiveTrace({}, run_id))

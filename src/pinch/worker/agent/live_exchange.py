@@ -95,6 +95,7 @@ class LiveExchange:
             {index: len(library.get_segment(LIVE_RUN_ID, index) or ()) for index in indexes},
             self._is_same_command,
             [run_id for run_id, summary in library.summaries.items() if summary.is_complete],
+            0 if self._is_same_command else library.count_live_agreement(),
         )
         try:
             reply = await self._send_request(request)
@@ -104,6 +105,7 @@ class LiveExchange:
         if reply.is_same_command != self._is_same_command:
             library.remove_live_segments()
         self._is_same_command, self._end = reply.is_same_command, reply.end
+        library.live_agreed_count = reply.agreed_count
         for index, segment in segments.items():
             library.add_segment(LIVE_RUN_ID, index, segment)
         if segments:
