@@ -4,7 +4,9 @@ import random
 from collections.abc import Callable, Container, Sequence
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
+from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
 from pinch.model.placement import ClusterMap
+from pinch.policy.routing.speeds import NodeSpeeds
 from pinch.policy.routing.tier import CacheTier
 
 COLD_CONNECTION_BLOCKS = 32  # What a new connection costs a node.
@@ -13,6 +15,9 @@ DETOUR_BLOCKS = 64
 
 
 class SourceState(Protocol):
+    @property
+    def address(self) -> str: ...
+
     @property
     def queued_blocks(self) -> float: ...
 
@@ -36,8 +41,13 @@ class Route(NamedTuple, Generic[S]):
 class Router(Generic[S]):
     def __init__(self, tier: CacheTier, get_source: Callable[[str], S], seed: int | None = None) -> None:
         self.tier = tier
+        self.speeds = NodeSpeeds()
         self._get_source = get_source
         self._random = random.Random(seed)
+
+    def record_response(self, source: S, queued_blocks: int, elapsed_seconds: float, now: float) -> None:
+        round_trip_seconds = self.tier.round_trip_seconds
+        self.speeds.record_response(source.address, queued_blocks, elapsed_seconds, round_trip_seconds, now)
 
     def choose_route(
         self,
@@ -52,7 +62,7 @@ class Router(Generic[S]):
         preferred_count: int = 2,
         extra_addresses: Sequence[str] = (),
     ) -> Route[S] | None:
-        """Prefer the site's cache node, then the least loaded way to the first preferred_count replicas."""
+        """Prefer the site's cache node, then the fastest way to the first preferred_count replicas."""
 
         def find_cache(addresses: list[str], accepts_avoided: bool = False) -> S | None:
             sources = [
@@ -70,7 +80,7 @@ class Router(Generic[S]):
             return Route(cache, None, self._random.randrange(2), True)
         nodes = cluster_map.get_read_nodes(digest)
         names = {node.address: node.name for node in nodes} | {item: item for item in extra_addresses}
-        best, best_cost = None, (True, len(names), 0.0)
+        best, best_cost, is_first_slow = None, (True, len(names), 0.0), False
         for index, (address, name) in enumerate(names.items()):
             if (source := self._get_source(address)) in excluded:
                 continue
@@ -87,8 +97,15 @@ class Router(Generic[S]):
                     route, source = Route(cache, None, index, is_small), cache
             detour_count = (not source.is_warm) + (route.replica_name is None and not route.is_cached)
             load = source.queued_blocks + DETOUR_BLOCKS * detour_count + self._random.random()
-            # All readers of a small range ask the same partition, whose cache then has it.
-            is_preferred = index < min(1 if route.is_cached else preferred_count, len(nodes))
+            slowdown = self.speeds.get_slowdown(source.address, now)
+            load = slowdown * (
+                load + self.speeds.round_trip_blocks + (0 if is_small else MAX_PEER_REQUEST_BLOCKS)
+            )
+            # All readers of a small range ask the same partition, whose cache then has it, unless it is slow.
+            is_first_slow |= not index and slowdown > 1
+            is_preferred = index < min(
+                1 if route.is_cached and not is_first_slow else preferred_count, len(nodes)
+            )
             cost = (is_avoided, 0 if is_preferred else index, load)
             if cost < best_cost:
                 best, best_cost = route, cost

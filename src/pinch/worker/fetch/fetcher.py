@@ -150,7 +150,9 @@ class Fetcher:
             request = self.sharing.add_offer(transfer, request, now)
             headers = self.sharing.offer_header if request.sharing & ACCEPTS_PEERS else ""
         route.source.queued_blocks += request.block_count
-        attempt = Attempt(transfer, route, request.block_count, transfer.last_send_time)
+        attempt = Attempt(
+            transfer, route, request.block_count, transfer.last_send_time, route.source.queued_blocks
+        )
         on_outcome = functools.partial(self._end_attempt, attempt)
         if transfer.destination is None:
             transfer.destination = self._create_destination(transfer, route.source)
@@ -226,7 +228,7 @@ class Fetcher:
                 return
         elif outcome.error is None:
             route.source.failure_count = 0
-            self.tier.record_delivery(len(outcome.written_indexes))
+            self.tier.record_delivery(attempt.block_count * (outcome.redirect is None))
         else:
             self._record_replica_failure(attempt, outcome, route.replica_name, now)
         transfer.active_sources.discard(route.source)
@@ -253,7 +255,12 @@ class Fetcher:
 
     def _record_success(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
         transfer, block_count = attempt.transfer, attempt.block_count
-        self._hedging.record_success(block_count, now - attempt.start_time)
+        source, elapsed_seconds = attempt.route.source, now - attempt.start_time
+        if not source.fingerprint:
+            self._router.record_response(source, attempt.queued_blocks, elapsed_seconds, now)
+        self._hedging.record_success(
+            block_count, elapsed_seconds / self._router.speeds.get_slowdown(source.address, now)
+        )
         if not transfer.round_count and len(transfer.tried_sources) == 1:
             self._on_transfer(block_count, transfer.start_time, now)
         if outcome.delivered_bytes:

@@ -122,3 +122,4 @@ class Attempt(NamedTuple):
     route: Route[Source]
     block_count: int
     start_time: float
+    queued_blocks: int  # On its source when it was sent, with its own.
