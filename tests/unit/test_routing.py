@@ -25,7 +25,7 @@ def test_connections_stay_bounded_while_every_cache_is_slow():
         if route.replica_name is None:
             route.source.record_failure(0)
         elif route.source.address not in addresses:
-            router.tier.record_direct_connection(0)
+            router.tier.record_direct_connection()
         addresses.add(route.source.address)
     assert PARTITION_COUNT < len(addresses) <= MAX_CONNECTION_COUNT
 

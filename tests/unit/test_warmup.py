@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.warmup import ConnectionWarmer
 
 
@@ -18,7 +19,7 @@ async def test_padding_is_at_most_a_thousandth_of_the_version(node_count, versio
         AsyncMock(connect_seconds=0.02, handlers=[], is_connected=True, received_bytes=0, send=send_request)
         for _ in range(node_count)
     ]
-    origin, record, coroutines = Mock(dataset_id="0" * 32), Mock(bytes_fetched=0), []
+    origin, record, coroutines = Mock(dataset_id="0" * 32), RunRecord(Mock()), []
     origin.cluster_map.epoch = 1
     warmer = ConnectionWarmer(connections, origin, record, version_bytes, coroutines.append)
     for _ in range(300):

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from pinch.common.transport.connection import Connection
 from pinch.common.transport.retries import draw_backoff_seconds
 
-MAX_IDLE_PEER_COUNT = 96
-MAX_IDLE_NODE_COUNT = 768  # 27 kB each. They reach a replica of 95% of the chunks on 1,000 nodes.
+MIN_IDLE_COUNT = 96  # Of connections to nodes, and of those to peers.
+MAX_IDLE_NODE_COUNT = 768  # 50 kB each. They reach a replica of 95% of the chunks on 1,000 nodes.
 DESCRIPTORS_PER_IDLE_NODE = 4
 MAX_SOURCE_COUNT = 4096
 
@@ -20,6 +20,7 @@ class Source:
     fingerprint: bytes  # A peer's. Empty for a node of the cluster.
     connection: Connection | None = None
     process_id: int = 0  # Of the fetch process that has a connection to it, if any.
+    is_preparing: bool = False  # Its connection is being opened in the background.
     queued_blocks: int = 0
     failure_count: int = 0
     avoid_until: float = 0
@@ -28,7 +29,7 @@ class Source:
     def is_warm(self) -> bool:
         if self.process_id:
             return not self.failure_count
-        return self.connection is not None and not self.connection.is_closed
+        return self.connection is not None and not (self.connection.is_closed or self.is_preparing)
 
     def is_avoided(self, now: float) -> bool:
         """A node that has failed gets one request at a time until it answers."""
@@ -44,7 +45,11 @@ class Source:
 
 
 class SourcePool:
-    def __init__(self, tls_context: ssl.SSLContext) -> None:
+    def __init__(self, tls_context: ssl.SSLContext, max_idle_node_count: int = MAX_IDLE_NODE_COUNT) -> None:
+        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // DESCRIPTORS_PER_IDLE_NODE
+        self.max_idle_node_count = max(
+            min(max_idle_node_count, descriptor_count, MAX_IDLE_NODE_COUNT), MIN_IDLE_COUNT
+        )
         self._tls_context = tls_context
         self._sources: dict[tuple[str, bytes], Source] = {}
         self._connections: dict[Source, Connection] = {}  # Least recently used first.
@@ -88,14 +93,12 @@ class SourcePool:
         ]
 
     def _close_idle_connections(self, is_peer: bool) -> None:
-        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        max_node_count = min(MAX_IDLE_NODE_COUNT, descriptor_count // DESCRIPTORS_PER_IDLE_NODE)
         idle_sources = [
             source
             for source, connection in self._connections.items()
             if bool(source.fingerprint) == is_peer
             and not (connection.handlers or source in self._permanent_sources)
         ]
-        for source in idle_sources[: -(MAX_IDLE_PEER_COUNT if is_peer else max_node_count)]:
+        for source in idle_sources[: -(MIN_IDLE_COUNT if is_peer else self.max_idle_node_count)]:
             self._connections.pop(source).close("idle")
             source.connection = None

@@ -145,7 +145,7 @@ class TraceLibrary:
         return None
 
     def count_agreed_blocks(self, position: Position) -> int:
-        """Count the blocks from `position` on that a run of yet another command has read in the same order."""
+        """Count the blocks from `position` on that a run of a third command has read in that order."""
         run_id, segment_index, start = position
         if position not in self._agreed_blocks and (segment := self._segments.get((run_id, segment_index))):
             summary = self.summaries.get(run_id)

@@ -85,9 +85,7 @@ class Router(Generic[S]):
             if (source := self._get_source(address)) in excluded:
                 continue
             route, is_avoided = Route(source, name), source.is_avoided(now)
-            if index < len(nodes) and not self.tier.prefers_replica(
-                source.is_warm, is_small, is_prefetch, now
-            ):
+            if index < len(nodes) and not self.tier.prefers_replica(source.is_warm, is_small):
                 addresses = self.tier.choose_storage_caches(cluster_map, nodes[index])
                 # A herd that left its slow caches would overload the replicas with handshakes.
                 needs_cache = not (source.is_warm or self.tier.may_connect_directly)

@@ -19,10 +19,8 @@ NEAR_ROUND_TRIP_SECONDS = 0.008  # Above this, a new connection costs more than 
 MAX_CONNECTION_CREDIT = 8
 # Forwarding this many blocks costs the CPU time of a handshake, so delivering them earns one.
 BLOCKS_PER_DIRECT_CONNECTION = 32
-# A far run's first blocks are forwarded: until its windows have grown, it waits for its prefetch too.
-FORWARDED_START_BLOCKS = 512
-# Then it opens one connection in this time, since transfers in slow start would fill its in-flight limit.
-CONNECTION_INTERVAL_ROUND_TRIPS = 8
+# A far run opens its connections in the background, once it has shown that it is long enough to reuse them.
+FORWARDED_START_BLOCKS = 2048
 # Prefetch bypasses a cache node whose response took longer than a fill, so that demand reads find no queue.
 SLOW_RESPONSE_ROUND_TRIPS = 2
 BYPASS_RESPONSE_TIMES = 16
@@ -39,7 +37,6 @@ class CacheTier:
         self._partition_count = partition_count
         self._connection_credit: float = MAX_CONNECTION_CREDIT
         self._delivered_blocks = 0
-        self._next_connection_time = 0.0
         self._addresses: list[str] = []
         self._partition_indexes: dict[StorageNode, int] = {}
         self._epoch = -1
@@ -91,12 +88,17 @@ class CacheTier:
     def may_connect_directly(self) -> bool:
         return self._connection_credit >= 1 or not self._addresses
 
-    def prefers_replica(self, is_warm: bool, is_small: bool, is_prefetch: bool, now: float) -> bool:
+    def prefers_replica(self, is_warm: bool, is_small: bool) -> bool:
         """Whether a request should bypass the proxies, through which its blocks would be sent twice."""
         is_near = self.round_trip_seconds < NEAR_ROUND_TRIP_SECONDS
-        is_due = self._delivered_blocks >= FORWARDED_START_BLOCKS and now >= self._next_connection_time
-        may_wait = is_near or (is_prefetch and is_due)
-        return is_warm or (may_wait and not is_small and self.may_connect_directly)
+        return is_warm or (is_near and not is_small and self.may_connect_directly)
+
+    def admit_background_connection(self) -> bool:
+        """Half of the credit is left for hedges."""
+        is_long_run = self._delivered_blocks >= FORWARDED_START_BLOCKS
+        if is_admitted := is_long_run and self._connection_credit > MAX_CONNECTION_CREDIT / 2:
+            self.record_direct_connection()
+        return is_admitted
 
     def record_delivery(self, block_count: int) -> None:
         """Count blocks that a replica has sent, directly or forwarded. Those of peers earn no connection."""
@@ -104,8 +106,7 @@ class CacheTier:
         credit = self._connection_credit + block_count / BLOCKS_PER_DIRECT_CONNECTION
         self._connection_credit = min(credit, MAX_CONNECTION_CREDIT)
 
-    def record_direct_connection(self, now: float) -> None:
-        self._next_connection_time = now + CONNECTION_INTERVAL_ROUND_TRIPS * self.round_trip_seconds
+    def record_direct_connection(self) -> None:
         self._connection_credit = max(self._connection_credit - 1, 0)
 
 

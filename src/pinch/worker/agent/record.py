@@ -81,3 +81,6 @@ class RunRecord:
         if self.failure is None:
             self.failure = error
             self._on_failure(error)
+
+    def record_padding(self, byte_count: int) -> None:
+        self.bytes_fetched += byte_count

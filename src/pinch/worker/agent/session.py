@@ -153,6 +153,7 @@ class Session:
             services.metadata.get_round_trip_seconds() or link.min_round_trip_seconds
         )
         link.is_cluster_quiet = admission.is_quiet
+        services.fetcher.connector.on_padding = services.record.record_padding
         if not services.settings.is_prefetch_enabled:
             return
         is_same_command = False

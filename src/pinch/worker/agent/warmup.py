@@ -4,20 +4,15 @@ A new connection needs about eight round trips to open its congestion window. Mi
 node at a time; padding pays for all nodes at once, while the analysis is still starting.
 """
 
-import asyncio
-import contextlib
 from collections.abc import Callable, Coroutine
 
-from pinch.common.transport.connection import Connection, DiscardedResponse, ResponseError
-from pinch.model.chunk_request import RangeRequest
+from pinch.common.transport.connection import Connection
 from pinch.model.digest import BLOCK_BYTES
-from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.worker.agent.record import RunRecord
+from pinch.worker.fetch.padding import PaddingAuthority, open_window
 from pinch.worker.fetch.transfer import Origin
 
-INITIAL_STEP_BLOCKS = (2, 4, 12)
 OPENING_MISS_COUNT = 4
-MIN_ROUND_TRIP_SECONDS = 0.004
 # An analysis reads 1% of its version or more, so the padding is at most a tenth of that.
 MAX_SHARE_OF_VERSION = 0.001
 
@@ -51,29 +46,6 @@ class ConnectionWarmer:
             self.open_windows()
 
     async def _open_window(self, connection: Connection) -> None:
-        await connection.wait_until_settled()
-        for index, block_count in enumerate(INITIAL_STEP_BLOCKS, 1):
-            if sum(INITIAL_STEP_BLOCKS[:index]) <= self._max_blocks:
-                await self._request_padding(connection, block_count)
-
-    async def _request_padding(self, connection: Connection, block_count: int) -> None:
-        """Wait until the connection is idle. Do nothing if it has received INITIAL_STEP_BLOCKS by then."""
-        if connection.connect_seconds < MIN_ROUND_TRIP_SECONDS:
-            return
-        while connection.handlers:
-            await asyncio.sleep(connection.connect_seconds / 2)
-        if connection.is_connected and connection.received_bytes < sum(INITIAL_STEP_BLOCKS) * BLOCK_BYTES:
-            response = DiscardedResponse(block_count * BLOCK_BYTES)
-            origin = self._origin
-            request = RangeRequest(
-                origin.dataset_id,
-                PADDING_DIGEST_HEX,
-                0,
-                block_count,
-                origin.cluster_map.epoch,
-                is_prefetch=True,
-            )
-            connection.send("GET", request.format_target(), origin.capability, None, response)
-            with contextlib.suppress(ResponseError):
-                status, _ = await response.future
-                self._record.bytes_fetched += block_count * BLOCK_BYTES * (status == 200)
+        origin = self._origin
+        authority = PaddingAuthority(origin.dataset_id, origin.cluster_map.epoch, origin.capability)
+        self._record.record_padding(await open_window(connection, authority, self._max_blocks))

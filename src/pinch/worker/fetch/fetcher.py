@@ -28,6 +28,7 @@ from pinch.model.chunk_request import (
 from pinch.model.placement import ClusterMap
 from pinch.policy.routing.hedging import HedgePolicy
 from pinch.policy.routing.router import COLD_CONNECTION_BLOCKS, Route, Router
+from pinch.worker.fetch.direct_connections import DirectConnector
 from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.fetch.response import PROGRESS_BLOCKS, Destination, Outcome
 from pinch.worker.fetch.sharing import Sharing
@@ -45,6 +46,7 @@ MIN_POLL_SECONDS = 0.01
 MAX_POLL_SECONDS = 0.2
 HOLDER_TIMEOUT_SECONDS = 10
 HOLDER_AVOIDANCE_SECONDS = 30
+SLOTS_PER_IDLE_CONNECTION = 6  # Idle connections then take at most an eighth as much as the memory tier.
 
 
 class Fetcher:
@@ -65,10 +67,11 @@ class Fetcher:
         self._processes = processes
         self.sharing = Sharing(memory_slot_count)
         self.on_stall: Callable[[], None] = lambda: None  # It may stop awaiting transfers.
-        self._sources = SourcePool(tls_context)
+        self._sources = SourcePool(tls_context, memory_slot_count // SLOTS_PER_IDLE_CONNECTION)
         self.site = read_site()
         self.tier = create_tier()
         self._router = Router(self.tier, self._sources.get_source)
+        self.connector = DirectConnector(self._sources, self.tier, processes)
         self.corruption_reporter = CorruptionReporter(tls_context)
         self._stall_timeout = stall_timeout
         self._on_transfer = on_transfer
@@ -132,7 +135,7 @@ class Fetcher:
         if route.replica_name is not None:
             transfer.errors.setdefault(route.replica_name, "no answer")
             if not route.source.is_warm:
-                self.tier.record_direct_connection(now)
+                self.tier.record_direct_connection()
         transfer.last_send_time = now
         self._send_request(transfer, route, now)
         return True
@@ -287,6 +290,7 @@ class Fetcher:
             self.sharing.bytes_from_caches += outcome.delivered_bytes
         elif outcome.delivered_bytes:
             self.tier.record_delivery(attempt.block_count)
+            self.connector.record_forwarding(attempt.transfer, attempt.route.replica_index or 0, now)
         if outcome.error is None:
             attempt.route.source.failure_count = 0
             self.tier.record_response(attempt.route.source.address, now - attempt.start_time, now)

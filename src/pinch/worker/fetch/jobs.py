@@ -9,6 +9,7 @@ import msgspec
 
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import ChunkReference
+from pinch.worker.fetch.padding import PaddingAuthority
 from pinch.worker.fetch.response import Outcome
 
 LENGTH_BYTES = 4
@@ -45,10 +46,11 @@ class Cancel(Message):
 
 
 class Connect(Message):
-    """The result follows the handshakes or their failure."""
+    """The result follows the handshakes and any padding, or their failure."""
 
     address: str
     fingerprint: bytes
+    padding_authority: PaddingAuthority | None = None
 
 
 class Disconnect(Message):
@@ -62,7 +64,7 @@ class Poll(Message):
 
 
 class Done(Message):
-    pass
+    padding_bytes: int = 0
 
 
 class Progress(Message):

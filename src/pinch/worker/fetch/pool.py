@@ -13,6 +13,7 @@ from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.sources import Source
 from pinch.policy.scheduler.memory_pressure import MemoryPressure
 from pinch.worker.fetch import scaling
+from pinch.worker.fetch.padding import PaddingAuthority
 from pinch.worker.ipc.slot_memory import SlotMemory
 
 if TYPE_CHECKING:
@@ -97,6 +98,20 @@ class ProcessPool:
         finish_move = functools.partial(self._finish_move, source, lightest.process_id)
         lightest.submit_job(Connect(source.address, source.fingerprint), finish_move)
         return current
+
+    async def prepare_source(self, source: Source, authority: PaddingAuthority) -> int | None:
+        """Connect a process to `source`. Return the bytes of padding, or None if no process has done so."""
+        if (process := min(self._list_ready(), key=lambda item: item.source_count, default=None)) is None:
+            return None
+        from pinch.worker.fetch.jobs import Connect, Done
+
+        process.source_count += 1
+        future: asyncio.Future[Done | None] = self._loop.create_future()
+        process.submit_job(Connect(source.address, source.fingerprint, authority), future.set_result)
+        if (result := await asyncio.shield(future)) is None:
+            return None
+        source.process_id = source.process_id or process.process_id
+        return result.padding_bytes
 
     def choose_idle_process(self) -> "FetchProcess | None":
         return min(self._list_ready(), key=lambda process: process.job_count, default=None)

@@ -23,6 +23,7 @@ from pinch.common.system.threads import reduce_thread_address_space
 from pinch.common.transport.sources import SourcePool
 from pinch.common.transport.tls import create_client_context
 from pinch.worker.fetch import jobs
+from pinch.worker.fetch.padding import prepare_connection
 from pinch.worker.fetch.response import PROGRESS_BLOCKS, Destination
 from pinch.worker.ipc.slot_memory import SlotMemory
 
@@ -82,8 +83,10 @@ class JobRunner:
         return Destination(job.chunk, indexes, self._memory.get_views(job.slots), report_progress)
 
     async def _connect(self, job: jobs.Connect) -> jobs.Done:
-        source = self._sources.get_source(job.address, job.fingerprint)
-        await self._sources.get_connection(source).wait_until_settled()
+        connection = self._sources.get_connection(self._sources.get_source(job.address, job.fingerprint))
+        if job.padding_authority is not None:
+            return jobs.Done(await prepare_connection(connection, job.padding_authority))
+        await connection.wait_until_settled()
         return jobs.Done()
 
     def _send_status(self, reply: Reply) -> None:
