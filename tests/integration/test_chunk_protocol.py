@@ -66,6 +66,16 @@ def test_pipelined_responses_and_errors_keep_their_order(run, fallback_index):
             assert response == get_expected_response(*block_range) if block_range else response[0] == 400
 
 
+def test_demand_overtakes_queued_prefetch_and_says_how_many_requests(run):
+    prefetches = [format_request(run, first, 16, suffix="&prefetch=1") for first in range(5)]
+    with connect_node(run) as connection, connection.makefile("rb") as stream:
+        connection.sendall(b"".join(prefetches) + format_request(run, 40, 1))
+        assert b"\r\nPinch-Skip: 5\r\n" in stream.peek().partition(b"\r\n\r\n")[0] + b"\r\n"
+        assert read_response(stream) == get_expected_response(40, 1)
+        for first in range(5):
+            assert read_response(stream) == get_expected_response(first, 16)
+
+
 def test_request_may_arrive_in_single_bytes(run):
     with connect_node(run) as connection, connection.makefile("rb") as stream:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -4,7 +4,15 @@ import random
 from pinch.common.transport.sources import Source
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.policy.routing.router import Router
-from pinch.policy.routing.tier import MAX_CONNECTION_COUNT, PARTITION_COUNT, CacheTier
+from pinch.policy.routing.speeds import HALF_LIFE_SECONDS
+from pinch.policy.routing.tier import (
+    FORWARDED_START_BLOCKS,
+    MAX_CONNECTION_COUNT,
+    PARTITION_COUNT,
+    PROXIES_PER_PARTITION,
+    CacheTier,
+    list_proxied_addresses,
+)
 
 NODES = [StorageNode(f"node-{index}", f"host-{index}:1") for index in range(1000)]
 CLUSTER_MAP = ClusterMap(1, NODES, b"".join(OWNER_PAIR.pack(index, 999 - index) for index in range(1000)))
@@ -54,3 +62,61 @@ def test_only_prefetch_bypasses_a_slow_cache_node():
     assert uses_cache(100, True)
     router.tier.record_response("cache:1", 0.2, 100)
     assert (uses_cache(100, True), uses_cache(100, False), uses_cache(110, True)) == (False, True, True)
+
+
+def test_machines_share_proxies_that_connect_to_every_node_that_they_are_asked_for():
+    tiers = [CacheTier(b"machine %d" % index) for index in range(200)]
+    proxied = {node.address: set(list_proxied_addresses(CLUSTER_MAP, node.name)) for node in NODES}
+    used_addresses = {address for tier in tiers for address in tier.list_storage_caches(CLUSTER_MAP)}
+    assert used_addresses == {address for address, others in proxied.items() if others}
+    assert len(used_addresses) == PARTITION_COUNT * PROXIES_PER_PARTITION
+    for node in NODES:
+        proxy = tiers[0].choose_storage_caches(CLUSTER_MAP, node)[0]
+        assert node.address in proxied[proxy] | {proxy}
+
+
+def test_far_run_reads_from_a_replica_once_its_connection_is_ready():
+    router = create_router(0.02)
+    digest = next(
+        digest
+        for digest in DIGESTS
+        if not any(router.tier.is_cache(node.address) for node in CLUSTER_MAP.get_read_nodes(digest))
+    )
+    for address in router.tier.list_storage_caches(CLUSTER_MAP):
+        router._get_source(address).process_id = 1
+    replica = router._get_source(CLUSTER_MAP.get_read_nodes(digest)[1].address)
+    assert not router.tier.admit_background_connection()
+    router.tier.record_delivery(FORWARDED_START_BLOCKS)
+    assert router.tier.admit_background_connection()
+    assert router.choose_route(CLUSTER_MAP, digest, 0, is_prefetch=True).replica_name is None
+    replica.process_id, replica.queued_blocks = 1, 48
+    assert router.choose_route(CLUSTER_MAP, digest, 0).source is replica
+
+
+def test_slow_node_is_avoided_until_its_estimate_has_decayed():
+    cluster_map = ClusterMap(1, NODES[:2], OWNER_PAIR.pack(0, 1))
+    router = Router(CacheTier(b"machine"), functools.cache(lambda address: Source(address, b"")), 0)
+    slow, fast = sources = [router._get_source(node.address) for node in cluster_map.nodes]
+
+    def choose_sources(now):
+        return {router.choose_route(cluster_map, digest, now).source for digest in DIGESTS}
+
+    for source in sources * 20:
+        router.record_response(source, 16, 0.01, 0)
+    router.record_response(slow, 16, 0.03, 0)
+    router.record_response(slow, 160, 0.1, 0)  # Its queue explains this.
+    assert choose_sources(0) == {slow, fast}
+    router.record_response(slow, 16, 0.5, 0)
+    fast.queued_blocks = 64
+    assert choose_sources(0) == {fast}
+    fast.queued_blocks = 0
+    assert choose_sources(3 * HALF_LIFE_SECONDS) == {slow, fast}
+
+
+def test_no_node_is_slow_when_all_are():
+    router = create_router(0.02)
+    sources = [router._get_source(node.address) for node in NODES[:16]]
+    for elapsed_seconds in 0.03, 0.6:
+        for source in sources * 8:
+            router.record_response(source, 16, elapsed_seconds, 0)
+    assert {router.speeds.get_slowdown(source.address, 0) for source in sources} == {1}

@@ -8,7 +8,8 @@ from dataclasses import dataclass
 from pinch.common.transport.connection import Connection
 from pinch.common.transport.retries import draw_backoff_seconds
 
-MIN_IDLE_COUNT = 96  # Of connections to nodes, and of those to peers.
+MAX_IDLE_PEER_COUNT = 96
+MIN_IDLE_NODE_COUNT = 256
 MAX_IDLE_NODE_COUNT = 768  # 50 kB each. They reach a replica of 95% of the chunks on 1,000 nodes.
 DESCRIPTORS_PER_IDLE_NODE = 4
 MAX_SOURCE_COUNT = 4096
@@ -47,9 +48,8 @@ class Source:
 class SourcePool:
     def __init__(self, tls_context: ssl.SSLContext, max_idle_node_count: int = MAX_IDLE_NODE_COUNT) -> None:
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // DESCRIPTORS_PER_IDLE_NODE
-        self.max_idle_node_count = max(
-            min(max_idle_node_count, descriptor_count, MAX_IDLE_NODE_COUNT), MIN_IDLE_COUNT
-        )
+        count = min(max(max_idle_node_count, MIN_IDLE_NODE_COUNT), MAX_IDLE_NODE_COUNT)
+        self.max_idle_node_count = min(count, descriptor_count)
         self._tls_context = tls_context
         self._sources: dict[tuple[str, bytes], Source] = {}
         self._connections: dict[Source, Connection] = {}  # Least recently used first.
@@ -99,6 +99,6 @@ class SourcePool:
             if bool(source.fingerprint) == is_peer
             and not (connection.handlers or source in self._permanent_sources)
         ]
-        for source in idle_sources[: -(MIN_IDLE_COUNT if is_peer else self.max_idle_node_count)]:
+        for source in idle_sources[: -(MAX_IDLE_PEER_COUNT if is_peer else self.max_idle_node_count)]:
             self._connections.pop(source).close("idle")
             source.connection = None

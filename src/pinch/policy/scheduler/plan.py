@@ -34,6 +34,8 @@ class Prediction:
     is_confident: bool = False  # It gets `initial_blocks` even if the last plans of its source were wrong.
     is_open_ended: bool = False  # Nothing indicates where the reader stops, so its last window is wasted.
     min_open_ended_blocks: int = MIN_OPEN_ENDED_BLOCKS  # Its window however little the run has read.
+    # The number of its first blocks that are not open-ended, because a second trace has them too.
+    count_agreed_blocks: Callable[[], int] = lambda: 0
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
     initial_accuracy: float = 1
     min_window_blocks: int = 0  # Prefetch this far, credit permitting, however slow the reader is.

@@ -120,6 +120,7 @@ class Prefetcher:
             OPEN_ENDED_WINDOW_SHARE * block_clock,
             IN_FLIGHT_ROUND_TRIPS * self.link.spare_blocks,
             plan.prediction.min_open_ended_blocks,
+            plan.prediction.count_agreed_blocks() - plan.head,
         )
         return min(plan.credit, max_count)
 

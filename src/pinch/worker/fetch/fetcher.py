@@ -46,7 +46,7 @@ MIN_POLL_SECONDS = 0.01
 MAX_POLL_SECONDS = 0.2
 HOLDER_TIMEOUT_SECONDS = 10
 HOLDER_AVOIDANCE_SECONDS = 30
-SLOTS_PER_IDLE_CONNECTION = 6  # Idle connections then take at most an eighth as much as the memory tier.
+SLOTS_PER_IDLE_CONNECTION = 6  # Idle connections may take an eighth as much as the memory tier.
 
 
 class Fetcher:
