@@ -19,7 +19,7 @@ class SourceState(Protocol):
     def address(self) -> str: ...
 
     @property
-    def queued_blocks(self) -> float: ...
+    def queued_blocks(self) -> int: ...
 
     @property
     def is_warm(self) -> bool: ...
@@ -36,6 +36,7 @@ class Route(NamedTuple, Generic[S]):
     replica_index: int | None = None  # For a cache of the tier: which of the chunk's read nodes it asks.
     is_cached: bool = False  # Otherwise a cache only forwards, so that the replica can redirect to peers.
     ticket: str = ""  # For a peer.
+    queued_blocks: int = 0  # On the source, when the router chose it.
 
 
 class Router(Generic[S]):
@@ -77,7 +78,7 @@ class Router(Generic[S]):
             for address in addresses[:1]
         )
         if not is_bypassed and (cache := find_cache(addresses)) is not None:
-            return Route(cache, None, self._random.randrange(2), True)
+            return Route(cache, None, self._random.randrange(2), True, queued_blocks=cache.queued_blocks)
         nodes = cluster_map.get_read_nodes(digest)
         names = {node.address: node.name for node in nodes} | {item: item for item in extra_addresses}
         best, best_cost, is_first_slow = None, (True, len(names), 0.0), False
@@ -106,5 +107,5 @@ class Router(Generic[S]):
             )
             cost = (is_avoided, 0 if is_preferred else index, load)
             if cost < best_cost:
-                best, best_cost = route, cost
+                best, best_cost = route._replace(queued_blocks=source.queued_blocks), cost
         return best

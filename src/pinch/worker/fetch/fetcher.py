@@ -153,9 +153,7 @@ class Fetcher:
             request = self.sharing.add_offer(transfer, request, now)
             headers = self.sharing.offer_header if request.sharing & ACCEPTS_PEERS else ""
         route.source.queued_blocks += request.block_count
-        attempt = Attempt(
-            transfer, route, request.block_count, transfer.last_send_time, route.source.queued_blocks
-        )
+        attempt = Attempt(transfer, route, request.block_count, transfer.last_send_time)
         on_outcome = functools.partial(self._end_attempt, attempt)
         if transfer.destination is None:
             transfer.destination = self._create_destination(transfer, route.source)
@@ -258,12 +256,13 @@ class Fetcher:
 
     def _record_success(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
         transfer, block_count = attempt.transfer, attempt.block_count
-        source, elapsed_seconds = attempt.route.source, now - attempt.start_time
-        if not source.fingerprint:
-            self._router.record_response(source, attempt.queued_blocks, elapsed_seconds, now)
-        self._hedging.record_success(
-            block_count, elapsed_seconds / self._router.speeds.get_slowdown(source.address, now)
-        )
+        route, elapsed_seconds = attempt.route, now - attempt.start_time
+        if route.replica_name is not None or route.replica_index is not None:
+            self._router.record_response(
+                route.source, route.queued_blocks + block_count, elapsed_seconds, now
+            )
+        slowdown = self._router.speeds.get_slowdown(route.source.address, now)
+        self._hedging.record_success(block_count, elapsed_seconds / slowdown)
         if not transfer.round_count and len(transfer.tried_sources) == 1:
             self._on_transfer(block_count, transfer.start_time, now)
         if outcome.delivered_bytes:

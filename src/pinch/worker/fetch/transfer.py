@@ -122,4 +122,3 @@ class Attempt(NamedTuple):
     route: Route[Source]
     block_count: int
     start_time: float
-    queued_blocks: int  # On its source when it was sent, with its own.
