@@ -75,3 +75,38 @@ outside stalls was 3.5 s against 2.7 s: serving costs CPU, here mostly the tunne
 | On 20 nodes, 10 times faster than with distribution off | About 7 times, by extrapolation (older commit). Workers' CPU limits the faster side |
 | Serving does not noticeably slow the analysis | Its time outside stalls rose by 30% on 2-core machines (older commit) |
 | A replica's loss pauses new runs for at most 3 s | p99 3.1 s at the peak of 1,500 admissions, on one machine (older commit) |
+
+## The lab at peak, in full
+
+These figures are of commit 58e1645, whose cache did not yet shrink under memory pressure, and whose prefetch did not bypass congested
+cache nodes. The machines were virtual, with 2 cores that also tunnel their traffic, and their speed varies by up to a factor of 2. Most trials lost one worker.
+
+56 workers, each on its own machine, start jobs for 35 s, 20 ms from 16 storage machines. The mean job takes 3.1 s on a local copy and
+fetches 0.42 GB. Slowdowns are those of the runs that succeeded.
+
+| | No cache nodes | 8 warm cache machines | Target |
+| --- | --- | --- | --- |
+| Runs | 289, 296, 298 | 137, 156, 190 | |
+| Killed at the memory limit | 1, 3, 2 | 1, 0, 0 | 0 |
+| Total slowdown | 2.28, 2.17, 2.14 | 4.7, 4.0, 3.5 | 1.5 |
+| p99 of predictable runs | 5.2, 5.0, 5.2 | 17, 15, 12 | 3 |
+| Unpredictable runs | 6.4, 6.4, 5.3 | 6.2, 7.6, 7.3 | 1.5 with cache nodes |
+| Against the same jobs with only 7 workers | 1.14, 1.08, 1.09 | | 1.05 |
+| GB/s fetched | 2.4, 2.5, 2.8 | 1.3, 1.4, 1.7 | |
+| CPU s/GB of the storage nodes, or of the cache nodes | 2.2, 2.1, 1.9 | 2.6, 2.5, 2.2 | 1.6 |
+| CPU s/GB of Pinch on the workers | 8.0, 7.8, 7.5 | 8.3, 8.7, 8.3 | 3.1 |
+
+- Without cache nodes, the median worker was 75% busy, and the median storage machine 51%. With only 7 workers, the slowdown is still 1.86.
+- Eight cache machines could not carry this load. They cut the traffic between the sites to 0.5 to 3.2% of the bytes fetched. Cold,
+  they gave a slowdown of 6.0 (one trial).
+- All killed runs were `ecog_band_power` with windows of 2 s or more, which needs over 120 MiB by itself.
+
+No run failed in the two trials with faults. These are the predictable runs that overlapped the 5 s after each:
+
+| Fault | Total slowdown | Worst |
+| --- | --- | --- |
+| A storage node is paused for 8 s | 2.5 | 6.9 |
+| A storage node is killed | 2.1 | 5.1 |
+| The leading replica is killed | 2.2 | 5.7 |
+| One of 8 cache nodes is killed; then another is paused for 8 s | 6.8; 7.2 | 21 |
+
