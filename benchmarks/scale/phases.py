@@ -80,7 +80,7 @@ def report_phases(groups, runs):
         print(f"  ms of a {title} read:", format_distribution(durations, 1e-3))
     first_run = min(runs, key=lambda run: run["timing"]["shared reads"])
     print(
-        f"  the first run to have all shared reads: at {first_run['timing']['shared reads'] - origin_time:.2f} s; "
+        f"  the first run with all shared reads: {first_run['timing']['shared reads'] - origin_time:.2f} s; "
         f"ms of a read: {format_distribution(first_run['timing']['read_seconds'][:shared_count], 1e-3)}"
     )
     tail_time = get_percentile((get_phase_end_times(run)["exit"] for run in runs), TAIL_SHARE)
