@@ -17,6 +17,7 @@ from pinch.common.config import ClientConfig
 from pinch.common.errors import NotFoundError, PinchError, UnavailableError
 from pinch.common.system.notices import print_notice
 from pinch.common.system.resources import get_memory_limit
+from pinch.common.transport.tasks import capture_error
 from pinch.common.transport.tls import create_client_context
 from pinch.model.messages import AttemptEnd
 from pinch.model.studies import MAX_FAILURE_CHARACTERS, Attempt, AttemptRequest, Outcome
@@ -26,6 +27,8 @@ from pinch.worker.ipc.memory_access import mark_as_infrastructure
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 
 BEGIN_TIMEOUT_SECONDS = 60
+EARLY_TIMEOUT_SECONDS = 2
+MAX_REGISTRATION_AGE_SECONDS = 86400  # Its capability expires.
 REQUEST_TIMEOUT_SECONDS = 10  # Of a renewal or a failure. Without them, the task becomes lost.
 # The uploader's imports then overlap the analysis, but hold their memory meanwhile (journal/studies.md).
 MIN_EARLY_IMPORT_MEMORY_BYTES = 1 << 30
@@ -45,22 +48,16 @@ class AttemptProcess:
         self._task = task
         self._launcher = socket.socket(fileno=launcher_descriptor)
         self._log_path, self._log_descriptor = log_path, log_descriptor
+        self._registration: bytes | None = None  # Encoded, since a large cluster's placement is large.
         self._tls_context = create_client_context(config.ca_certificate)
         self._machine = socket.gethostname()[:64].encode(errors="replace").decode()
 
     def serve_launcher(self) -> None:
         mark_as_infrastructure()
-        message = self._receive_message()
-        if isinstance(message, RunEnd):
-            with contextlib.suppress(PinchError):
-                self._begin_attempt(message.outcome, REQUEST_TIMEOUT_SECONDS)
-        if not isinstance(message, RunStart):
-            self._exit_process(None)
         try:
-            attempt = self._begin_attempt(None, BEGIN_TIMEOUT_SECONDS)
+            attempt = asyncio.run(self._begin_attempt())
         except PinchError as error:
             self._exit_process(error)
-        self._send_reply(None)
         threading.Thread(target=self._watch_launcher, args=[attempt], daemon=True).start()
         if get_memory_limit() >= MIN_EARLY_IMPORT_MEMORY_BYTES:
             importlib.import_module("pinch.tools.studies.upload")
@@ -76,7 +73,10 @@ class AttemptProcess:
 
         try:
             log_descriptor = self._log_descriptor if end.has_complete_log else None
-            upload_results(self._config, self._task, attempt, end, log_descriptor)
+            registration = (
+                self._registration if end.outcome.wall_seconds < MAX_REGISTRATION_AGE_SECONDS else None
+            )
+            upload_results(self._config, self._task, attempt, end, log_descriptor, registration)
         except (PinchError, OSError) as error:
             is_unavailable = isinstance(error, UnavailableError)
             text = f"cannot record the task's results: {error}".encode(errors="backslashreplace").decode()
@@ -93,30 +93,48 @@ class AttemptProcess:
         poller.register(self._launcher, select.POLLHUP)
         while not poller.poll(1000 * attempt.renewal_interval_seconds * random.uniform(0.8, 1)):
             with contextlib.suppress(PinchError):  # A superseded analysis is not interrupted.
-                self._send_request("POST", "/renewal", self._task.task_name, REQUEST_TIMEOUT_SECONDS)
+                self._send_request("/renewal", self._task.task_name)
         self._exit_after_kill()
 
-    def _begin_attempt(self, refusal: Outcome | None, timeout_seconds: float) -> Attempt:
-        request = AttemptRequest(self._task.task_name, self._machine, refusal)
-        return msgspec.msgpack.decode(self._send_request("PUT", "", request, timeout_seconds), type=Attempt)
+    async def _begin_attempt(self) -> Attempt:
+        """Connect during the run's admission, and prepare the upload during its analysis."""
+        task, token = self._task, self._config.token
+        with self._open_client() as client:
+            connecting = asyncio.create_task(
+                capture_error(client.request("GET", "/v1/clock", token, None, REQUEST_TIMEOUT_SECONDS))
+            )
+            message = await asyncio.to_thread(self._receive_message)
+            if message is None:
+                self._exit_process(None)
+            refusal = message.outcome if isinstance(message, RunEnd) else None
+            request = AttemptRequest(task.task_name, self._machine, refusal)
+            timeout_seconds = REQUEST_TIMEOUT_SECONDS if refusal else BEGIN_TIMEOUT_SECONDS
+            attempt = await client.call("PUT", task.attempt_path, token, request, Attempt, timeout_seconds)
+            if refusal:
+                self._exit_process(None)
+            self._send_reply(None)
+            connecting.cancel()
+            with contextlib.suppress(PinchError):
+                path = f"{task.study_path}/uploads"
+                self._registration = await client.request("POST", path, token, None, EARLY_TIMEOUT_SECONDS)
+        return attempt
+
+    def _open_client(self) -> contextlib.closing[MetadataClient]:
+        return contextlib.closing(MetadataClient(self._config.metadata_addresses, self._tls_context))
 
     def _record_failure(self, outcome: Outcome) -> None:
         try:
-            self._send_request(
-                "POST", "/end", AttemptEnd(self._task.task_name, outcome), REQUEST_TIMEOUT_SECONDS
-            )
+            self._send_request("/end", AttemptEnd(self._task.task_name, outcome))
         except NotFoundError:
             pass
         except PinchError as error:
             print_notice(f"cannot record the task's failure, so it will be shown as lost: {error}")
 
-    def _send_request(self, method: str, path_suffix: str, message: object, timeout_seconds: float) -> bytes:
+    def _send_request(self, path_suffix: str, message: object) -> bytes:
         async def send_request() -> bytes:
             target, token = self._task.attempt_path + path_suffix, self._config.token
-            with contextlib.closing(
-                MetadataClient(self._config.metadata_addresses, self._tls_context)
-            ) as client:
-                return await client.request(method, target, token, message, timeout_seconds)
+            with self._open_client() as client:
+                return await client.request("POST", target, token, message, REQUEST_TIMEOUT_SECONDS)
 
         return asyncio.run(send_request())
 

@@ -1,5 +1,6 @@
 """Stores a task's results as a publish would, and records them in its attempt instead of a version."""
 
+import asyncio
 import contextlib
 import tempfile
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from pinch.common.config import ClientConfig
 from pinch.common.errors import UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
+from pinch.common.transport.tasks import capture_error
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
 from pinch.model.studies import Attempt
@@ -46,9 +48,17 @@ def _open_results(end: RunEnd) -> Iterator[RunDirectory]:
 
 
 def upload_results(
-    config: ClientConfig, task: TaskIdentity, attempt: Attempt, end: RunEnd, log_descriptor: int | None
+    config: ClientConfig,
+    task: TaskIdentity,
+    attempt: Attempt,
+    end: RunEnd,
+    log_descriptor: int | None,
+    early_registration: bytes | None,
 ) -> None:
-    """Return once the results are as durable as a version. Without log_descriptor, the paths are unknown."""
+    """Return once the results are as durable as a version. Without log_descriptor, the paths are unknown.
+
+    early_registration may be outdated: the nodes and the replica compare its epochs.
+    """
     prefix = task.task_name.encode()
     with _open_results(end) as directory, open_spool() as database:
         source = RecordedSource(directory, [escape_path(prefix)], (), prefix)
@@ -64,14 +74,22 @@ def upload_results(
         extra_items = [create_item(DEPENDENCIES_PREFIX + writer.compute_id(), dependencies)]
 
         async def store_results(metadata: MetadataClient) -> None:
-            send_request = partial(metadata.send_request, "POST", retry_seconds=task.timeout_seconds)
+            send_request = partial(
+                metadata.send_request, "POST", retry_seconds=task.timeout_seconds, waits_for_start=True
+            )
 
             async def prepare_upload() -> PublishRegistration:
                 return decode_message(await send_request(f"{task.study_path}/uploads"), PublishRegistration)
 
             plan = SavePlan(source, await compute_results_view(None, directory.files, prefix), False, False)
             manifest = SaveWriter(plan, writer, database, extra_items)
-            registration = await prepare_upload()
+            # The connection for the last request is opened meanwhile.
+            connecting = asyncio.create_task(capture_error(metadata.send_request("GET", "/v1/clock")))
+            registration = (
+                decode_message(early_registration, PublishRegistration)
+                if early_registration
+                else await prepare_upload()
+            )
             transfer = Transfer(
                 ProcessPool(config, metadata, get_default_process_count()),
                 registration,
@@ -100,6 +118,7 @@ def upload_results(
                     await send_request(
                         f"{task.attempt_path}/end", AttemptEnd(task.task_name, end.outcome, commit)
                     )
+                    connecting.cancel()
                     return
                 except StaleEpochError:
                     await uploader.refresh_placement()
