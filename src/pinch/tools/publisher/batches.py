@@ -64,17 +64,17 @@ def create_batch_uploader(
     root: bytes,
     read_pieces: PieceReader,
     has_path: Callable[[bytes], bool],
-    registration: PublishRegistration,
+    registration: PublishRegistration | None,
     timeout_seconds: float,
     metadata: MetadataClient,
 ) -> Callable[[list[Piece]], Awaitable[BatchResult]]:
-    return partial(
-        _upload_batch, Uploader(metadata, registration, timeout_seconds), root, read_pieces, has_path
-    )
+    """Without a registration, the batches are only read, checked and hashed."""
+    uploader = Uploader(metadata, registration, timeout_seconds) if registration else None
+    return partial(_upload_batch, uploader, root, read_pieces, has_path)
 
 
 async def _upload_batch(
-    uploader: Uploader,
+    uploader: Uploader | None,
     root: bytes,
     read_pieces: PieceReader,
     has_path: Callable[[bytes], bool],
@@ -87,7 +87,7 @@ async def _upload_batch(
         for index, piece in enumerate(batch)
         if piece.content and not piece.is_inline
     }
-    missing = await uploader.find_missing_chunks(set(known_chunks.values()))
+    missing = await uploader.find_missing_chunks(set(known_chunks.values())) if uploader else set()
     indexes = [
         index
         for index, piece in enumerate(batch)
@@ -116,9 +116,8 @@ async def _upload_batch(
             chunks[reference] = Chunk(reference, memoryview(data))
             contents[index] = reference.digest
     read_bytes = sum(batch[index].size for index in indexes)
-    return BatchResult(
-        contents, await uploader.upload_chunks(chunks), untracked_indexes, new_digests, read_bytes
-    )
+    uploaded_bytes = await uploader.upload_chunks(chunks) if uploader else 0
+    return BatchResult(contents, uploaded_bytes, untracked_indexes, new_digests, read_bytes)
 
 
 def create_batch_verifier(

@@ -67,14 +67,14 @@ class Transfer:
         self._report_progress = report_progress
         self._previous_tree: VersionTree | None = None
 
-    async def upload_source(self, previous_tree: VersionTree | None) -> None:
-        """Store every chunk, and add every piece to the manifest."""
+    async def upload_source(self, previous_tree: VersionTree | None, defers_chunks: bool = False) -> None:
+        """Add every piece to the manifest, and store its chunk unless defers_chunks."""
         self._previous_tree = previous_tree
         batches = create_batches(
             iterate_pieces(self._files.iterate_in_manifest_order()), self._source.batch_piece_count
         )
         known_batches = (await self._add_known_contents(batch) async for batch in batches)
-        await self._upload_batches(known_batches, self._files.size, self._manifest.add_piece)
+        await self._upload_batches(known_batches, self._files.size, self._manifest.add_piece, defers_chunks)
 
     async def _add_known_contents(self, batch: list[Piece]) -> list[Piece]:
         """Fill in cached digests. An inline file's data comes from _previous_tree, if its digest matches."""
@@ -102,6 +102,7 @@ class Transfer:
         batches: AsyncIterator[list[Piece]],
         total_bytes: int,
         record_content: Callable[[Piece, bytes], None],
+        defers_chunks: bool = False,
     ) -> None:
         done_bytes = 0
 
@@ -125,7 +126,7 @@ class Transfer:
             self._root,
             self._source.read_pieces,
             self._source.has_path,
-            self._registration,
+            None if defers_chunks else self._registration,
             self._timeout_seconds,
         )
         await self._pool.run_batches(create_handler, batches, record_result)

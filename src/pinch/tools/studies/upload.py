@@ -12,7 +12,7 @@ from pinch.common.config import ClientConfig
 from pinch.common.errors import UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
-from pinch.common.transport.tasks import capture_error
+from pinch.common.transport.tasks import capture_error, gather_all
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
 from pinch.model.studies import Attempt
@@ -33,6 +33,8 @@ from pinch.tools.saving.writer import SaveWriter
 from pinch.tools.studies.dependencies import encode_path_log
 from pinch.tools.studies.messages import RunEnd, TaskIdentity
 from pinch.worker.outputs.results import decode_report_path
+
+MAX_DEFERRED_BYTES = 32 << 20  # Such results are read twice, to send their chunks together with their pages.
 
 
 @contextlib.contextmanager
@@ -102,11 +104,15 @@ def upload_results(
                 lambda *_: None,
             )
             uploader, upload_epoch = transfer.uploader, registration.placement.epoch
-            await transfer.upload_source(None)  # `manifest` compares each file with the run's record.
+            is_small = files.size <= MAX_DEFERRED_BYTES
+            await transfer.upload_source(
+                None, is_small
+            )  # `manifest` compares each file with the run's record.
+            chunks = {chunk for bucket in manifest.chunks.values() for chunk in bucket} if is_small else set()
             await manifest.select_edits(None, lambda manifest_digest: None)
             summary = await manifest.derive_manifest(None)
-            pages = manifest.pages.iterate_items()
-            await transfer.upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
+            pages = (ChunkReference(digest, len(data)) for digest, data in manifest.pages.iterate_items())
+            await gather_all([transfer.upload_pages(pages), transfer.upload_missing_chunks(chunks)])
             confirmations: set[Confirmation] = set()
             while True:
                 epoch, missing = await uploader.confirm_chunks(manifest.chunks, confirmations, upload_epoch)
