@@ -13,7 +13,6 @@ import click
 from benchmarks.cluster.fixtures import PINCH_COMMAND, create_cluster
 from benchmarks.emulated_link import CLUSTER_ADDRESS, PROFILES, create_link
 from pinch.common.system.files import read_checked_file
-from pinch.common.transport.client import decode_message
 from pinch.server.metadata.backup import Backup
 
 # One result is inline and one has chunks. Both depend on the subject.
@@ -80,7 +79,7 @@ def main(directory: Path, task_count: int, concurrency: int, repeat_count: int, 
         print_time("study status all")
         print_time(f"report --study all -o {directory.resolve()}/study.html")
         backup_path = time_command(f"metadata backup {root}/backups")[1].strip()
-        records = decode_message(read_checked_file(Path(backup_path)), Backup).select_records("tasks/")
+        records = read_checked_file(Path(backup_path), Backup).select_records("tasks/")
         print(f"largest task record: {max(len(key) + len(value) for key, value in records.items())} bytes")
         print_time("study tasks all --stale-on raw@1")
         print_time("gc all")
