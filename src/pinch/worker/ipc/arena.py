@@ -35,6 +35,7 @@ BLOCK_OFFSET_MASK = BLOCK_BYTES - 1
 CHUNK_SHIFT = BLOCKS_PER_CHUNK.bit_length() - 1
 CHUNK_INDEX_MASK = BLOCKS_PER_CHUNK - 1
 WORD_BYTES = 8
+FULL_LENGTHS = array("i", [BLOCK_BYTES]) * BLOCKS_PER_CHUNK
 
 Result = TypeVar("Result")
 
@@ -42,10 +43,6 @@ Result = TypeVar("Result")
 def create_seal(key: int, digest: bytes) -> bytes:
     """Hash `key` with its block's `digest`, so that a seal that is torn between two blocks matches none."""
     return blake3(key.to_bytes(8) + digest).digest()
-
-
-def repeat_word(value: int, count: int) -> bytes:
-    return value.to_bytes(WORD_BYTES, sys.byteorder) * count
 
 
 def list_column_offsets(slot_count: int) -> list[int]:
@@ -71,6 +68,7 @@ class Table:
         self.guard_flag = columns[1].cast("q")[1:]  # Set while the first read of a block must be a demand.
         self._verification_flag = columns[2].cast("q")
         self._tags = columns[3].cast("Q")  # A last tag of 0 ends every run.
+        self._generations = columns[4].cast("Q")
         self._tag_offset, self._generation_offset, self._seal_offset = offsets[3:6]
         self._chunk_ids = columns[6].cast("q")  # By row: a block's key without its index in the chunk.
         self._lengths, self._links, self._buckets, self._row_slots = (item.cast("i") for item in columns[7:])
@@ -79,11 +77,11 @@ class Table:
     def _find_row(self, chunk_id: int) -> int:
         """Return 0 if there is none. A change during the search gives at worst a miss."""
         row = self._buckets[chunk_id % self._bucket_count]
-        for _ in range(self.slot_count):
-            if not row or self._chunk_ids[row] == chunk_id:
-                return row
-            row = self._links[row]
-        return 0
+        step_count = self.slot_count
+        while row and self._chunk_ids[row] != chunk_id:
+            step_count -= 1
+            row = self._links[row] if step_count else 0
+        return row
 
 
 class TableWriter(Table):
@@ -110,17 +108,22 @@ class TableWriter(Table):
         index = 0
         for run in group_slots(slots):
             start, stop, count = run.start, run.stop, len(run)
-            self._stored_tags[start:stop] = array("Q", [first_key + index - start + self.slot_count]) * count
-            self._lengths[start:stop] = array("i", [BLOCK_BYTES]) * count
+            tag = first_key + index - start + self.slot_count
+            if count == 1:
+                self._stored_tags[start], self._lengths[start] = tag, BLOCK_BYTES
+            else:
+                self._stored_tags[start:stop] = array("Q", [tag]) * count
+                self._lengths[start:stop] = FULL_LENGTHS[:count]
             self._digests[start * DIGEST_BYTES : stop * DIGEST_BYTES] = digests[
                 index * DIGEST_BYTES : (index + count) * DIGEST_BYTES
             ]
             index += count
         self._lengths[slots[-1]] = byte_count - (len(slots) - 1) * BLOCK_BYTES
         if self._verification_flag[0]:
-            for key, slot in enumerate(slots, first_key):
+            for index, slot in enumerate(slots):
+                digest = digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
                 offset = self._seal_offset + slot * DIGEST_BYTES
-                self._table[offset : offset + DIGEST_BYTES] = create_seal(key, self.get_digests([slot]))
+                self._table[offset : offset + DIGEST_BYTES] = create_seal(first_key + index, digest)
         self.show_slots(first_key, slots)
 
     def show_slots(self, first_key: int, slots: Sequence[int]) -> None:
@@ -131,24 +134,26 @@ class TableWriter(Table):
     def hide_slots(self, slots: Sequence[int]) -> None:
         """Make reads of `slots` miss until `show_slots`."""
         for run in group_slots(slots):
-            self._write_words(self._tag_offset, run, 0)
+            self._tags[run.start : run.stop] = array("Q", [0]) * len(run)
 
     def invalidate_slots(self, slots: Sequence[int]) -> None:
         """Remove the blocks in `slots`, which may then be written."""
+        self._generation += 1
         for run in group_slots(slots):
-            tags = self._stored_tags[run.start : run.stop]
-            if not any(tags):
-                continue
-            self._generation += 1
-            self._write_words(self._tag_offset, run, 0)
-            self._write_words(self._generation_offset, run, self._generation)
-            self._stored_tags[run.start : run.stop] = array("Q", [0]) * len(run)
-            slot = run.start
-            for tag, equal_tags in itertools.groupby(tags):
-                count = len(list(equal_tags))
-                if tag:
-                    self._remove_from_rows(tag + slot - self.slot_count, count)
-                slot += count
+            slot, count = run.start, len(run)
+            if count == 1:
+                if tag := self._stored_tags[slot]:
+                    self._tags[slot] = self._stored_tags[slot] = 0
+                    self._generations[slot] = self._generation
+                    self._remove_from_rows(tag + slot - self.slot_count, 1)
+            elif any(tags := self._stored_tags[slot : run.stop]):
+                self._tags[slot : run.stop] = self._stored_tags[slot : run.stop] = array("Q", [0]) * count
+                self._generations[slot : run.stop] = array("Q", [self._generation]) * count
+                for tag, equal_tags in itertools.groupby(tags):
+                    count = len(list(equal_tags))
+                    if tag:
+                        self._remove_from_rows(tag + slot - self.slot_count, count)
+                    slot += count
 
     def get_key(self, slot: int) -> int | None:
         """Return the key of the block in `slot`, even if it is hidden."""
@@ -164,10 +169,6 @@ class TableWriter(Table):
     def get_byte_count(self, slots: Sequence[int]) -> int:
         """Return the size of the extent in `slots`. Only its last block can be short."""
         return (len(slots) - 1) * BLOCK_BYTES + self._lengths[slots[-1]]
-
-    def _write_words(self, column_offset: int, run: range, value: int) -> None:
-        start = column_offset + run.start * WORD_BYTES
-        self._table[start : start + len(run) * WORD_BYTES] = repeat_word(value, len(run))
 
     def _add_to_row(self, first_key: int, slots: Sequence[int]) -> None:
         chunk_id, first_index = first_key >> CHUNK_SHIFT, first_key & CHUNK_INDEX_MASK
@@ -193,7 +194,8 @@ class TableWriter(Table):
 
     def _remove_from_rows(self, first_key: int, block_count: int) -> None:
         mask = ((1 << block_count) - 1) << (first_key & CHUNK_INDEX_MASK)
-        for chunk_id in range(first_key >> CHUNK_SHIFT, ((first_key + block_count - 1) >> CHUNK_SHIFT) + 1):
+        chunk_id = first_key >> CHUNK_SHIFT
+        while mask:
             row = self._find_row(chunk_id)
             self._block_masks[row] &= ~mask
             mask >>= BLOCKS_PER_CHUNK
@@ -203,6 +205,7 @@ class TableWriter(Table):
                     table, index = self._links, table[index]
                 table[index] = self._links[row]
                 self._free_rows.append(row)
+            chunk_id += 1
 
 
 class ArenaWriter(TableWriter):
@@ -244,7 +247,8 @@ class TableReader(Table):
         count = min((max_bytes + BLOCK_OFFSET_MASK) >> BLOCK_SHIFT, self.slot_count - slot)
         generations = self._table[start : start + count * WORD_BYTES]
         start = self._tag_offset + slot * WORD_BYTES
-        tags, expected_tags = self._table[start : start + count * WORD_BYTES], repeat_word(tag, count)
+        tags = self._table[start : start + count * WORD_BYTES]
+        expected_tags = tag.to_bytes(WORD_BYTES, sys.byteorder) * count
         if tags != expected_tags:  # The highest bit of the difference is in the first tag that differs.
             difference = int.from_bytes(tags, "big") ^ int.from_bytes(expected_tags, "big")
             count -= 1 + (difference.bit_length() - 1) // (8 * WORD_BYTES)

@@ -2,14 +2,12 @@
 
 import contextlib
 import errno
-import itertools
 import mmap
-import operator
 import os
 from collections.abc import Sequence
 
 from pinch.common.system.linux import create_memory_file, protect_mapping
-from pinch.model.digest import BLOCK_SHIFT, Buffer
+from pinch.model.digest import BLOCK_SHIFT
 
 MADV_POPULATE_WRITE = 23  # Linux 5.14.
 
@@ -18,12 +16,17 @@ def group_slots(slots: Sequence[int]) -> list[range]:
     """Return `slots`, in the same order, as runs of adjacent slots."""
     if not slots:
         return []
-    run = range(slots[0], slots[0] + len(slots))
-    if slots[-1] == run[-1] and (len(run) < 3 or list(slots) == list(run)):
-        return [run]
-    is_gap = map((1).__ne__, map(operator.sub, slots[1:], slots))
-    bounds = [0, *itertools.compress(itertools.count(1), is_gap), len(slots)]
-    return [range(slots[start], slots[stop - 1] + 1) for start, stop in itertools.pairwise(bounds)]
+    start, last = slots[0], slots[-1]
+    if last - start == len(slots) - 1 and (last - start < 2 or [*slots] == [*range(start, last + 1)]):
+        return [range(start, last + 1)]
+    runs, stop = [], start
+    for slot in slots:
+        if slot != stop:
+            runs.append(range(start, stop))
+            start = slot
+        stop = slot + 1
+    runs.append(range(start, stop))
+    return runs
 
 
 class SlotMemory:
@@ -47,12 +50,6 @@ class SlotMemory:
             if self._is_populated.find(0, run.start, run.stop) >= 0:
                 self._is_populated[run.start : run.stop] = b"\1" * len(run)
                 self._advise(MADV_POPULATE_WRITE, run)
-
-    def fill_slot(self, slot: int, block: Buffer) -> None:
-        if not self._is_populated[slot]:
-            self.prepare_slots([slot])
-        start = slot << BLOCK_SHIFT
-        self.view[start : start + len(block)] = block
 
     def release_slots(self, slots: Sequence[int]) -> None:
         """Free the memory of invalidated slots that nothing writes."""
