@@ -53,6 +53,11 @@ def get_chunk_offset(cell):
     return int(np.ravel_multi_index(cell, GRID.grid_shape)) * BLOCK_BYTES
 
 
+def locate_cells(reads):
+    cells = (np.unravel_index(read.offset // BLOCK_BYTES, GRID.grid_shape) for read in reads)
+    return [(read, (GRID, [tuple(map(int, cell))])) for read, cell in zip(reads, cells, strict=True)]
+
+
 class Pages:
     def __init__(self, file_sizes):
         entries = {b"": Entry(stat.S_IFDIR | 0o755, 0, 0)}
@@ -112,10 +117,9 @@ def run_loop(source, file_sizes=None, locate_reads=lambda reads: []):
                 is_missed,
                 finder.find_files([path])[0].ordinal,
             )
+            reads = lookahead.filter_reads([read])
             lookahead.add_reads(
-                [read],
-                [(read, (GRID, [tuple(cell)]))] if cell else locate_reads([read]),
-                SEARCH_SECONDS_PER_MISS,
+                reads, locate_cells(reads) if cell else locate_reads(reads), SEARCH_SECONDS_PER_MISS
             )
             for _ in range(MAX_SLICE_COUNT):
                 lookahead.advance_search()

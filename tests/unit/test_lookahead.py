@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import sys
 import textwrap
 
@@ -180,6 +181,10 @@ LOOPS = {
     + "    read_file(pair[0]), read_file(pair[1])",
     "paths that a filter keeps": LIST_IMAGES
     + "del ranked; random.shuffle(paths)\nfor path in paths[:900:3]: read_file(path)",
+    "values that a condition keeps": """
+        for row in draw_rows(500).tolist():
+            if random.random() < 0.7: read(770 * row)
+    """,
     "batches of a parent": """
         def read_batch(rows):
             for row in rows: read(770 * row)
@@ -242,6 +247,93 @@ def test_pools_of_small_objects_are_told_from_arrays(own_memory):
     pool_address = id(numbers[-1]) - id(numbers[-1]) % POOL_BYTES
     assert is_object_arena(own_memory.read_bytes(pool_address, POOL_BYTES), pool_address)
     assert not is_object_arena(array.view(np.uint8), 0)
+
+
+ARCHIVE_LOOPS = {
+    "zip": """
+        archive = zipfile.ZipFile(ReportingFile(path))
+        names = [name for name in archive.namelist() if name.endswith(".png")]
+        for name in random.sample(names, 100): archive.read(name)
+    """,
+    "tar": """
+        archive = tarfile.TarFile(fileobj=ReportingFile(path))
+        members = {os.path.basename(member.name)[:-4]: member for member in archive if member.isfile()}
+        is_reported = True
+        for stem in random.sample(list(members), 100): archive.extractfile(members[stem]).read()
+    """,
+}
+
+
+@pytest.mark.parametrize("kind", ARCHIVE_LOOPS)
+def test_members_of_an_archive_are_forecast_by_name(tmp_path, kind):
+    generator, path = np.random.default_rng(0), tmp_path / f"calls.{kind}"
+    for index in range(200):
+        member = tmp_path / "calls" / f"bird-{index % 7}" / IMAGES[index].rpartition("/")[2]
+        member.parent.mkdir(parents=True, exist_ok=True)
+        member.write_bytes(generator.bytes(generator.integers(70_000, 200_000)))
+    shutil.make_archive(tmp_path / "calls", kind, tmp_path / "calls")
+    source = f"""
+        import io, tarfile, zipfile
+        path, is_reported = {str(path)!r}, {kind == "zip"}
+        class ReportingFile(io.FileIO):
+            def read(self, length=-1):
+                if is_reported and length > 0: read(self.tell(), length, {path.name!r})
+                return super().read(length)
+    """
+    outcome = run_loop(source + ARCHIVE_LOOPS[kind], {path.name: path.stat().st_size})
+    assert outcome.read_count >= 100
+    assert outcome.miss_count <= 15
+    assert outcome.unused_share < 0.1
+
+
+def test_ascending_values_that_join_into_steps_are_forecast():
+    """As through a mapping, a fault reads a window, and a later value within it causes no read."""
+    outcome = run_loop("""
+        stop = 0
+        for row in np.sort(generator.integers(0, 250_000, 600)):
+            start = max(770 * row // 4096 * 4096, stop)
+            if start < 770 * row + 60_000:
+                read(start, 100_000)
+                stop = start + 100_000
+    """)
+    assert outcome.miss_count <= outcome.read_count * 0.1
+
+
+def test_forecast_steps_are_followed_without_being_located():
+    located_reads = []
+
+    def record_reads(reads):
+        located_reads.extend(reads)
+        return []
+
+    loop = "for row in draw_rows(1500): read(770 * row, 4096), read(770 * row + 4096)"
+    outcome = run_loop(loop, None, record_reads)
+    assert outcome.miss_count <= 16
+    assert len(located_reads) <= outcome.read_count * 0.1
+
+
+def test_batches_lead_to_the_sequence_of_which_they_are_slices():
+    """The second epoch's order is a list, so the restart finds only the batches, which are arrays."""
+    outcome = run_loop("""
+        for row in draw_rows(30): read(770 * row)
+        rows = draw_rows(640).tolist()
+        for start in range(0, 640, 16):
+            for row in np.array(rows[start : start + 16]): read(770 * row)
+    """)
+    assert outcome.miss_count <= 16
+
+
+@pytest.mark.parametrize(
+    "epoch",
+    [
+        "for path in random.choices(paths, k=40): read_file(path)",
+        "for index in generator.integers(len(paths), size=40): read_file(paths[index])",
+    ],
+)
+def test_restarted_loop_over_names_costs_one_miss(epoch):
+    outcome = run_loop(f"{LIST_IMAGES}random.shuffle(paths)\nfor _ in range(12):\n    {epoch}", FILE_SIZES)
+    assert outcome.miss_count <= 8 + 12
+    assert outcome.unused_share < 0.1
 
 
 def test_restarted_loop_costs_one_miss():

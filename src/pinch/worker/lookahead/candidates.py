@@ -9,10 +9,10 @@ import numpy as np
 
 from pinch.policy.inference.columns import Array, get_distinct, get_quantile
 from pinch.worker.lookahead.cursor import MAX_HORIZON, MIN_HORIZON, Column, Cursor
-from pinch.worker.lookahead.files import NamedPositions, find_name_rule, list_cores
+from pinch.worker.lookahead.files import find_name_rule, list_cores
 from pinch.worker.lookahead.mapping import AxisMap
 from pinch.worker.lookahead.matching import MAX_SEED_COUNT, Pairs, Pattern, extend_match, get_starts
-from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Sequence
+from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Sequence
 from pinch.worker.lookahead.spaces import Space
 from pinch.worker.lookahead.steps import RECENT_STEP_COUNT, Step, StepHistory
 
@@ -66,39 +66,49 @@ def match_pattern(batch: Batch, space: Space, pattern: Pattern) -> Iterator[Cand
 
 def match_known_map(batch: Batch, history: StepHistory, miss: Step, previous: Cursor) -> Iterator[Candidate]:
     """A loop that restarts with other values has the same map, so one step can identify them."""
-    old_sequence, axis_map, _ = previous.columns[0]
-    if old_sequence.value_encoding.content is Content.NAME or not previous.is_ordered:
-        return
+    old_sequence, axis_map, rule = previous.columns[0]
     newest_steps = reversed(history.list_steps(stream=miss.stream))
     steps = list(itertools.takewhile(lambda step: not step.is_explained, newest_steps))[::-1]
-    if miss not in steps:
+    if miss not in steps or not previous.is_ordered or (rule and axis_map.space is not history.space):
         return
-    values = old_sequence.look_up_values(batch.values)
-    indexes = np.flatnonzero(axis_map.match_starts(values, get_starts([miss], axis_map.axis)))
-    sequences = [batch.get_sequence(index) for index in indexes[: 16 * MAX_SEED_COUNT].tolist()]
+    if rule:
+        indexes = [index for index, text in enumerate(batch.texts) if rule.create_path(text) == miss.path]
+    else:
+        values = old_sequence.look_up_values(batch.values)
+        indexes = np.flatnonzero(axis_map.match_starts(values, get_starts([miss], axis_map.axis))).tolist()
+    sequences = map(batch.get_sequence, indexes[: 16 * MAX_SEED_COUNT])
     for sequence in sorted(sequences, key=lambda other: -other.bounds.start)[: 2 * MAX_SEED_COUNT]:
-        is_reversed = old_sequence.stride < 0 and sequence.bounds == UNBOUNDED
-        sequence = sequence.rebase(0, is_reversed)._replace(table=old_sequence.table or sequence.table)
-        bits, pairs = score_restart(sequence, steps, steps.index(miss), previous)
+        sequence = sequence.rebase(0, old_sequence.stride < 0 and sequence.bounds == UNBOUNDED)
+        if old_sequence.table and not rule:
+            sequence = sequence._replace(table=old_sequence.table)
+        column = Column(sequence, axis_map, rule)
+        bits, pairs = score_restart(column, steps, steps.index(miss), previous)
         if bits >= min(get_required_bits(sequence), MIN_CONTAINER_BITS + SAME_LENGTH_BITS):
-            yield Candidate(bits, Column(sequence, axis_map), pairs, previous.step_bits)
+            yield Candidate(bits, column, pairs, previous.step_bits)
 
 
-def score_restart(sequence: Sequence, steps: list[Step], row: int, previous: Cursor) -> tuple[float, Pairs]:
-    """Element 0 of `sequence` may be the value of `steps[row]`."""
-    old_sequence, axis_map, _ = previous.columns[0]
+def score_restart(column: Column, steps: list[Step], row: int, previous: Cursor) -> tuple[float, Pairs]:
+    """Element 0 of `column` may be the value of `steps[row]`."""
+    old_sequence, (sequence, axis_map, _) = previous.columns[0].sequence, column
     indexes = sequence.clip_indexes(-NEIGHBOR_COUNT, NEIGHBOR_COUNT)
-    values = sequence.read_values(indexes)
+    values = column.read_values(indexes)
     hits = axis_map.match_starts(values, get_starts(steps, axis_map.axis)[:, None])
     if indexes.stop < 2 or not hits[row, -indexes.start]:
         return 0, []
     gains = np.full(hits.shape, previous.step_bits)
-    bits, pairs = extend_match(steps, range(row, row + 1), hits, gains, indexes.start)
+    bits, pairs = extend_match(
+        steps, range(row, row + 1), hits, gains, indexes.start, np.zeros(len(values), bool)
+    )
     starts = axis_map.predict_ranges(values)[0]
-    before = starts[: min(index for index, _ in pairs) - indexes.start][-1:]
-    is_loop_start = not ((before >= 0) & (before < axis_map.space.sizes[axis_map.axis])).any()
-    bits += previous.step_bits + LOOP_START_BITS * is_loop_start
-    bits += SAME_ENCODING_BITS * (sequence.encoding == old_sequence.encoding)
+    before = starts[: min(index for index, _ in pairs) - indexes.start][::-1]
+    skipped_count = np.logical_and.accumulate(
+        (before >= 0) & (before < axis_map.space.sizes[axis_map.axis])
+    ).sum()
+    # A cache may hide a loop's first steps, but a match far from its start is usually a coincidence.
+    bits += previous.step_bits + LOOP_START_BITS - 2 * math.log2(1 + skipped_count)
+    bits += SAME_ENCODING_BITS * (
+        sequence.encoding == old_sequence.encoding and sequence.stride == old_sequence.stride
+    )
     bits += SAME_LENGTH_BITS * (len(sequence.bounds) == len(old_sequence.bounds))
     # Each earlier step that it does not explain has been another chance of a coincidence.
     bits -= 2 * math.log2(1 + steps.index(pairs[0][1]))
@@ -136,8 +146,7 @@ def match_names(batch: Batch, history: StepHistory, steps: list[Step]) -> Iterat
                 continue
             balance = (span.stop in read_indexes) - (span.start - 1 in read_indexes)
             direction = -1 if (balance or -indexes[-1]) > 0 else 1
-            read_positions = NamedPositions(rule, space).read_positions
-            column = Column(batch.get_sequence(anchor, direction < 0), AxisMap(space, 0), read_positions)
+            column = Column(batch.get_sequence(anchor, direction < 0), AxisMap(space, 0), rule)
             pairs = [(direction * index, step) for index, step in zip(indexes, steps, strict=True)]
             bits = NAME_COUNT * NAME_BITS - math.log2(len(span) / NAME_COUNT)
             yield Candidate(bits, column, pairs, NAME_BITS)

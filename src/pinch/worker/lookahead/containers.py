@@ -4,14 +4,26 @@ A header states the type, the stride and the length of a sequence, so this takes
 search for raw arrays, and ignores what has been freed.
 """
 
+import functools
 import itertools
+import re
 from collections.abc import Callable, Iterator
 
 import numpy as np
 
 from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, find_pointers
-from pinch.worker.lookahead.objects import OB_ITEM, OB_TYPE, Kind, get_object_type, get_type, iterate_fields
+from pinch.worker.lookahead.objects import (
+    INTERNED,
+    OB_SIZE,
+    OB_TYPE,
+    STR_STATE,
+    Kind,
+    Type,
+    get_object_type,
+    get_type,
+    iterate_fields,
+)
 from pinch.worker.lookahead.raw_arrays import MIN_POSITION, VALUE_RANGES, mark_plausible_values
 from pinch.worker.lookahead.sequences import BATCH_COST, POINTER, Content, Encoding, Run, Sequence
 
@@ -19,6 +31,7 @@ HEADER_WORD_COUNT = 8
 MIN_LENGTH = 6
 MIN_TUPLE_LENGTH = 48  # Most shorter tuples are the names and constants of functions.
 SAMPLE_LENGTH = 32
+OWN_SAMPLE_COUNT = 11  # Of records, so that a field with two values has both.
 MAX_COLUMN_COUNT = 16
 MAX_ITEM_BYTES = 2048
 MAX_RECORD_BYTES = 128
@@ -26,6 +39,7 @@ MAX_REFERENCE_COUNT = 1 << 16
 DK_LOG2_SIZE, DK_NENTRIES, DK_INDICES = 8, 24, 32  # Byte offsets in PyDictKeysObject.
 DESCRIPTOR_CODES = 24  # The offset in PyArray_Descr of its kind, type and byte order characters.
 INTEGER_CODES, FLOAT_CODES = "hHiIlLqQ", "fd"
+DIGIT = re.compile(rb"\d")
 
 IterateColumns = Callable[[Sequence], Iterator[Sequence]]
 
@@ -35,8 +49,9 @@ def iterate_containers(
     segment: range,
     iterate_columns: IterateColumns | None = None,
     min_length: int = MIN_LENGTH,
+    has_dictionaries: bool = False,
 ) -> Iterator[Sequence]:
-    """`iterate_columns` chooses the fields of a list's or a tuple's items. By default, numbers and names."""
+    """`iterate_columns` chooses the fields of the items that are objects. By default, numbers and names."""
     words = read_segment(memory, segment)
     starts = find_headers(words, min_length)
     third, fourth, fifth, sixth = (words[starts + offset] for offset in range(2, 6))
@@ -45,41 +60,45 @@ def iterate_containers(
         yield from iterate_array_columns(
             memory, segment.start + start * WORD_BYTES, words[start:][:HEADER_WORD_COUNT].tolist(), min_length
         )
-    is_list = (fifth >= third) & (fifth >> 32 == 0)
-    starts = starts[(third >> 32 == 0) & find_pointers(fourth) & (is_list | (third >= MIN_TUPLE_LENGTH))]
+    # A list has a capacity of up to twice its length, a tuple has its items, and a dictionary its keys.
+    is_list = (fifth >= third) & (fifth <= 2 * third + MIN_LENGTH) & find_pointers(fourth)
+    has_pointer = find_pointers(fifth) & (third >= MIN_TUPLE_LENGTH)
+    starts = starts[
+        (third >> 32 == 0) & (is_list | has_pointer & (has_dictionaries or find_pointers(fourth)))
+    ]
     for start, type_address in zip(starts.tolist(), words[starts + 1].tolist(), strict=True):
-        object_type = get_type(memory, type_address)
-        if object_type is not None and object_type.kind in (Kind.LIST, Kind.TUPLE):
-            address, (length, storage) = segment.start + start * WORD_BYTES, words[start + 2 :][:2].tolist()
-            if object_type.kind is Kind.TUPLE:
-                storage = address + object_type.offsets.start
-            sequence = Sequence(memory, storage, WORD_BYTES, Encoding(POINTER), range(length), address)
-            yield from (iterate_columns or iterate_object_columns)(sequence)
+        object_type, address = get_type(memory, type_address), segment.start + start * WORD_BYTES
+        if object_type is not None and (has_dictionaries or object_type.kind is not Kind.DICT):
+            for pointers in iterate_pointers(memory, address, object_type, words[start + 2 :][:3].tolist()):
+                yield from (iterate_columns or iterate_object_columns)(pointers)
 
 
-def iterate_dictionaries(
-    memory: ProcessMemory, segment: range, iterate_columns: IterateColumns | None = None
+def iterate_pointers(
+    memory: ProcessMemory, address: int, object_type: Type, fields: list[int]
 ) -> Iterator[Sequence]:
-    """Yield the keys and the values of each large dictionary, in the order of insertion."""
-    words = read_segment(memory, segment)
-    starts = find_headers(words, MIN_TUPLE_LENGTH)
-    for start in starts[(words[starts + 2] >> 32 == 0) & find_pointers(words[starts + 4])].tolist():
-        object_type = get_type(memory, int(words[start + 1]))
-        if object_type is not None and object_type.kind is Kind.DICT:
-            keys = int(words[start + 4])
-            _, index_bits, has_string_keys = memory.load_word(keys + DK_LOG2_SIZE).to_bytes(
-                WORD_BYTES, "little"
-            )[:3]
-            stride = (2 if has_string_keys else 3) * WORD_BYTES  # Other entries start with a hash.
-            entries, length = (
-                keys + DK_INDICES + (1 << index_bits % 32),
-                memory.load_word(keys + DK_NENTRIES) % (1 << 32),
-            )
-            for address in (entries + stride - 2 * WORD_BYTES, entries + stride - WORD_BYTES):
-                owner_address = segment.start + start * WORD_BYTES
-                yield from (iterate_columns or iterate_object_columns)(
-                    Sequence(memory, address, stride, Encoding(POINTER), range(length), owner_address)
-                )
+    """Yield the items of a list or a tuple, or the keys and the values of a dictionary."""
+    length, storage, keys = fields
+    stride, addresses = WORD_BYTES, []
+    if object_type.kind is Kind.LIST:
+        addresses = [storage]
+    elif object_type.kind is Kind.TUPLE:
+        addresses = [address + object_type.offsets.start]
+    elif object_type.kind is Kind.DICT:
+        _, index_bits, has_string_keys = memory.load_word(keys + DK_LOG2_SIZE).to_bytes(WORD_BYTES, "little")[
+            :3
+        ]
+        stride = (2 if has_string_keys else 3) * WORD_BYTES  # Other entries start with a hash.
+        length = max(memory.load_word(keys + DK_NENTRIES) % (1 << 32), 1)
+        entry_stop = keys + DK_INDICES + (1 << index_bits % 32) + stride
+        addresses = [entry_stop - 2 * WORD_BYTES, entry_stop - WORD_BYTES]
+    return (Sequence(memory, start, stride, Encoding(POINTER), range(length), address) for start in addresses)
+
+
+def iterate_own_columns(sequence: Sequence) -> Iterator[Sequence]:
+    """Return each column of the container that `sequence` is a column of."""
+    header = range(sequence.owner_address, sequence.owner_address + 2 * WORD_BYTES)
+    iterate_columns = functools.partial(iterate_object_columns, sample_count=OWN_SAMPLE_COUNT)
+    return iterate_containers(sequence.memory, header, iterate_columns, has_dictionaries=True)
 
 
 def read_segment(memory: ProcessMemory, segment: range) -> Array:
@@ -90,7 +109,7 @@ def read_segment(memory: ProcessMemory, segment: range) -> Array:
 def find_headers(words: Array, min_length: int) -> Array:
     """Objects are aligned to two words, and start with a reference count, a type, and a length or pointer."""
     starts = 2 * np.flatnonzero((words[:-HEADER_WORD_COUNT:2] - 1).view(np.uint64) < MAX_REFERENCE_COUNT)
-    headers: Array = starts[words[starts + 2] >= min_length]
+    headers: Array = starts[(words[starts + 2] >= min_length) & find_pointers(words[starts + 1])]
     return headers
 
 
@@ -159,17 +178,21 @@ def iterate_object_fields(type_address: int, pointers: Sequence) -> Iterator[Seq
             yield pointers._replace(encoding=Encoding(POINTER, Content.VALUE, field))
 
 
-def iterate_object_columns(pointers: Sequence) -> Iterator[Sequence]:
+def iterate_object_columns(pointers: Sequence, sample_count: int = 3) -> Iterator[Sequence]:
+    """Yield the fields that hold numbers or names, unless they are equal in all samples."""
     memory, length = pointers.memory, len(pointers.bounds)
-    samples = [memory.load_word(pointers.get_address(length * quarter // 4)) for quarter in (1, 2, 3)]
+    indexes = (length * (rank + 1) // (sample_count + 1) for rank in range(sample_count))
+    samples = [memory.load_word(pointers.get_address(index)) for index in indexes]
     for field, address in itertools.islice(iterate_fields(memory, samples), MAX_COLUMN_COUNT):
         object_type = get_object_type(memory, address)
         contents = [Content.NAME if object_type and object_type.kind is Kind.LIST else Content.NUMBER]
         if object_type is not None and object_type.kind is Kind.STR:
-            first_character = memory.load_word(address + object_type.offsets.start).to_bytes(
-                OB_ITEM, "little"
-            )[:1]
-            contents = [Content.NAME] + [Content.NUMERAL] * first_character.isdigit()
+            length = min(memory.load_word(address + OB_SIZE), SAMPLE_LENGTH)
+            text = memory.read_bytes(address + object_type.offsets.start, length).tobytes()
+            # Most lists of strings hold identifiers of the source code, such as a module's __all__.
+            if memory.load_word(address + STR_STATE) & INTERNED and not DIGIT.search(text):
+                continue
+            contents = [Content.NAME] + [Content.NUMERAL] * text[:1].isdigit()
         yield from (pointers._replace(encoding=Encoding(POINTER, content, field)) for content in contents)
 
 

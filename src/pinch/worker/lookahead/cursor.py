@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +11,7 @@ from pinch.policy.inference.columns import Array
 from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
 from pinch.worker.lookahead.file_keys import FileKeys
+from pinch.worker.lookahead.files import NameRule
 from pinch.worker.lookahead.mapping import START, AxisMap, Sample
 from pinch.worker.lookahead.matching import Pairs
 from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
@@ -20,7 +21,10 @@ from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, StepHistory, joi
 MIN_HORIZON, MAX_HORIZON = 128, 2048  # In steps ahead of the foremost reader.
 MAX_SKIPPED_COUNT = 32  # Values that one reader may pass, because their data is cached or it filters them.
 BACKWARD_COUNT = 256  # Other readers may be this far behind those that are known.
-MAX_REFIT_INTERVAL = 256
+MAX_REFIT_INTERVAL = 512
+MIN_SKIP_SAMPLE_COUNT = 24
+SAMPLED_STEP_COUNT = 8  # Before each fit. Other steps that were forecast are only counted.
+START_ERROR_WEIGHT = 8  # In skipped values, for a step that starts a whole length from its forecast.
 CONFIDENT_STEP_COUNT = 32
 SECTION_STEP_COUNT = 8
 MAX_WASTE_FACTOR = 4
@@ -33,7 +37,13 @@ class Column(NamedTuple):
 
     sequence: Sequence
     axis_map: AxisMap
-    read_values: Callable[[Sequence, range], Array] = Sequence.read_values
+    rule: NameRule | None = None  # If the sequence holds names.
+
+    def read_values(self, indexes: range) -> Array:
+        if self.rule is None:
+            return self.sequence.read_values(indexes)
+        names = list(map(self.rule.create_path, self.sequence.read_texts(indexes)))
+        return np.array(self.axis_map.space.find_positions(names), np.float64)
 
 
 class Cursor:
@@ -51,6 +61,7 @@ class Cursor:
         self.file_keys: FileKeys | None = None  # In a joined space.
         self.forecast_id = -1
         self.step_count = len(pairs)
+        self.step_extents: dict[int, list[Extent]] = {}  # Of the forecast, by index.
         self._positions = {step.stream: (index, step.number) for index, step in pairs}
         self._jumps: dict[int, int] = {}  # By stream: a distant match, which its next step must confirm.
         self._indexes = range(0)
@@ -115,7 +126,7 @@ class Cursor:
 
     def start_following(self) -> None:
         """Read the values around the matched steps, and find the positions of the other readers."""
-        span, count = self._get_span(), max(len(column.axis_map.samples) for column in self.columns)
+        span = self._get_span()
         start = min(
             span.start - BACKWARD_COUNT * (len(self.history.list_streams()) > 1),
             *(index for index, _ in self.pairs),
@@ -130,7 +141,7 @@ class Cursor:
             for index, step in self.pairs:
                 if step not in known_steps and index in self._indexes:
                     self._add_sample(row, index, step)
-        self._fit_maps(refits=count < MAX_REFIT_INTERVAL and not self.is_pending)
+        self._fit_maps(refits=any(column.axis_map.is_stale for column in self.columns))
         own_streams = set(self._positions)
         for step in self.history.list_steps(0 if self.is_pending else BACKWARD_COUNT):
             if step.stream not in own_streams and not step.is_explained and self.follow_step(step):
@@ -152,7 +163,7 @@ class Cursor:
         position = self._positions.get(step.stream)
         expected = position[0] + 1 if position else self._get_span().stop
         is_shared = len(self._positions) > 1 or position is None
-        best_index, best_distance = 0, np.inf
+        best_index, best_distance, best_cost = 0, np.inf, np.inf
         jump_index = self._jumps.pop(step.stream, None)
         if jump_index is not None and mask[max(jump_index - self._indexes.start, 0) :][1:3].any():
             expected = jump_index + 1
@@ -160,8 +171,8 @@ class Cursor:
         for index in (np.flatnonzero(mask) + self._indexes.start).tolist():
             distance = abs(index - expected) + MAX_SKIPPED_COUNT * 3 // 4 * (index in self._read_indexes)
             is_near = distance <= MAX_SKIPPED_COUNT or (is_shared and index not in self._read_indexes)
-            if is_near and distance < best_distance:
-                best_index, best_distance = index, distance
+            if is_near and (cost := distance + self._weigh_start_error(index, step)) < best_cost:
+                best_index, best_distance, best_cost = index, distance, cost
         if best_distance == np.inf:
             return False
         if best_distance > (MAX_SKIPPED_COUNT if position else 0) and expected - 1 != jump_index:
@@ -169,6 +180,28 @@ class Cursor:
             self._jumps[step.stream] = best_index
             return not step.is_missed
         return self._add_pair(best_index, step)
+
+    def get_skip_position(self, stream: int) -> int | None:
+        """Return the index of the last step of `stream`, unless the maps need its next step as a sample."""
+        is_fitted = len(self.columns[0].axis_map.samples) >= MIN_SKIP_SAMPLE_COUNT
+        may_skip = (
+            is_fitted and self.is_ordered and self.step_count + SAMPLED_STEP_COUNT < self._next_fit_count
+        )
+        return self._positions[stream][0] if may_skip and stream in self._positions else None
+
+    def skip_step(self, stream: int, index: int) -> None:
+        """Count a step that has read its forecast."""
+        self._read_indexes.add(index)
+        self._positions[stream] = index, self.history.step_count
+        self.history.step_count += 1
+        self.step_count += 1
+
+    def _weigh_start_error(self, index: int, step: Step) -> float:
+        """Where ranges overlap, the values that an earlier step has covered also match."""
+        if not self.history.space.is_bytes:
+            return 0
+        start, stop = self._bounds[0, :2, index - self._indexes.start].tolist()
+        return START_ERROR_WEIGHT * min(abs(step.box[0][0] - float(start)) / max(float(stop - start), 1), 1)
 
     def _add_pair(self, index: int, step: Step) -> bool:
         if self.is_pending:
@@ -237,7 +270,7 @@ class Cursor:
             reorder_count,
             True,
             "lookahead",
-            self._estimate_used_share(),
+            self._estimate_used_share() * self._estimate_read_share(),
             self.is_ordered,
         )
 
@@ -252,6 +285,12 @@ class Cursor:
         )
         volumes = sorted(get_volume(step.box) for _, step in self.pairs)
         return min(volumes[len(volumes) * 3 // 4] / max(volume, 1), 1)
+
+    def _estimate_read_share(self) -> float:
+        """Return the share of the passed values that had a step. A condition in the loop skips others."""
+        indexes = range(max(min(self._read_indexes, default=0), self._indexes.start), self._get_span().start)
+        read_count = sum(index in indexes for index in self._read_indexes)
+        return max((read_count + 1) / (len(indexes) + 1), 1 / MAX_WASTE_FACTOR) if self.is_ordered else 1
 
     def _get_span(self) -> range:
         """Return the indexes from the hindmost reader's next value to the foremost reader's."""
@@ -271,11 +310,11 @@ class Cursor:
     def _add_sample(self, row: int, index: int, step: Step) -> None:
         value, next_value = [*self._values[row, index - self._indexes.start :][:2].tolist(), np.nan][:2]
         if value == value:  # Not NaN.
-            self.columns[row].axis_map.samples.append(Sample(value, next_value, step))
+            self.columns[row].axis_map.add_sample(Sample(value, next_value, step))
 
     def _fit_maps(self, refits: bool) -> None:
         self._next_fit_count = self.step_count + min(
-            max(len(self.columns[0].axis_map.samples), 4), MAX_REFIT_INTERVAL
+            max(len(self.columns[0].axis_map.samples), self.step_count, 4), MAX_REFIT_INTERVAL
         )
         self._next_replacement_count = self.step_count + min(self.step_count // 8, CONFIDENT_STEP_COUNT) + 2
         for column in self.columns * refits:
@@ -305,7 +344,7 @@ class Cursor:
 
     def _read_more_values(self, stop: int) -> None:
         indexes = self.columns[0].sequence.clip_indexes(self._indexes.stop, stop)
-        values = np.array([column.read_values(column.sequence, indexes) for column in self.columns])
+        values = np.array([column.read_values(indexes) for column in self.columns])
         self._values = np.concatenate([self._values, values], axis=1)
         self._indexes = range(self._indexes.start, self._indexes.stop + len(indexes))
         self._is_loaded = self._indexes.stop >= self.columns[0].sequence.bounds.stop
@@ -314,6 +353,7 @@ class Cursor:
         count = max(start - self._indexes.start, 0)
         self._values, self._indexes = self._values[:, count:], self._indexes[count:]
         self._read_indexes = {index for index in self._read_indexes if index >= start}
+        self.step_extents = {index: item for index, item in self.step_extents.items() if index >= start}
 
     def _map_steps(self, indexes: range) -> tuple[list[Extent], list[int], int]:
         """Return the unread steps' extents, their count after each step, and the first index left out."""
@@ -344,7 +384,7 @@ class Cursor:
         ]
         extents: list[Extent] = []
         small_extents: set[Extent] = set()  # A library keeps the nodes of its chunk index.
-        ends = []
+        ends: list[int] = []
         if isinstance(space, JoinedSpace) and self.file_keys:
             paths = (self.file_keys.get_path(indexes[rank]) for rank in ranks for _ in offsets)
             groups: Iterable[list[Extent]] = map(space.map_member_box, paths, boxes)
@@ -352,8 +392,10 @@ class Cursor:
             groups = space.map_boxes(boxes) if boxes else ()
         for box_count, box_extents in enumerate(groups, 1):
             extents += [extent for extent in box_extents if extent not in small_extents]
-            small_extents.update(extent for extent in box_extents[:-1] if extent[2] <= MAX_MINOR_BYTES)
+            if len(box_extents) > 1:
+                small_extents.update(extent for extent in box_extents[:-1] if extent[2] <= MAX_MINOR_BYTES)
             if not box_count % len(offsets):
+                self.step_extents[indexes[ranks[len(ends)]]] = extents[ends[-1] if ends else 0 :]
                 ends.append(len(extents))
                 if len(extents) >= MAX_FORECAST_EXTENTS:
                     break

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
@@ -13,9 +14,12 @@ from pinch.policy.inference.protocol import Forecast
 from pinch.policy.inference.source import Read
 from pinch.policy.inference.targets import Location, Target
 from pinch.worker.lookahead.candidates import Candidate
+from pinch.worker.lookahead.containers import MIN_LENGTH
 from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.files import PageSource
+from pinch.worker.lookahead.forecast_filter import ForecastFilter
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
+from pinch.worker.lookahead.members import find_member_index
 from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
 from pinch.worker.lookahead.nesting import search_outer_loop
 from pinch.worker.lookahead.processes import RunProcesses
@@ -39,6 +43,7 @@ MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
 MAX_FILE_TABLE_LENGTH = 1 << 18
 MIN_CONFIRMED_COUNT = 8
+MEMBER_STEP_COUNT = 3
 
 
 class SpaceTracks:
@@ -53,10 +58,15 @@ class SpaceTracks:
         self._visits: deque[Visit] = deque(maxlen=MAX_STEP_COUNT)
         self._next_grouping_count = MIN_PERIOD_COUNT + 1
 
-    def add_visit(self, visit: Visit) -> None:
+    def add_visit(self, visit: Visit, forecast_filter: ForecastFilter) -> None:
         self._visits.append(visit)
         for track in self.tracks.values():
-            track.add_visit(visit)
+            if cursor := track.add_visit(visit):
+                forecast_filter.add_cursor(visit.stream, cursor, track)
+        if any(track.history.is_explained(visit) for track in self.tracks.values()):
+            for track in self.tracks.values():
+                if track.miss and track.miss.read_number == visit.read_number:
+                    track.miss = None
         history = self.tracks[Grouping()].history
         if (
             visit.is_missed
@@ -102,6 +112,7 @@ class Lookahead:
         self._pass_seconds: dict[PassKind, float] = {PassKind.LIKELY: 0}
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
         self._budget = SearchBudget()
+        self._filter = ForecastFilter()
 
     @property
     def has_work(self) -> bool:
@@ -118,16 +129,25 @@ class Lookahead:
             for history in histories
         )
 
+    def filter_reads(self, reads: list[Read]) -> list[Read]:
+        """Follow the reads that were forecast, and return the others, for `add_reads`."""
+        return self._filter.filter_reads(reads, self._changed_tracks)
+
     def add_reads(
         self, reads: list[Read], locations: list[tuple[Read, Location]], miss_seconds: float
     ) -> None:
         """`locations` are what `reads` touch in arrays. `miss_seconds` is the cost of one miss."""
         get_cached_page.cache_clear()
-        for space, visit in self._locator.locate_reads(reads, locations):
+        self._add_visits(self._locator.locate_reads(reads, locations))
+        has_new_step = any(track.needs_cursor for track in self._unchecked_tracks)
+        self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
+
+    def _add_visits(self, visits: Iterable[tuple[Space, Visit]]) -> None:
+        for space, visit in visits:
             space_tracks = self._get_space_tracks(space)
             old_misses = [track.miss for track in space_tracks.tracks.values()]
             with self._guard_space(space):
-                space_tracks.add_visit(visit)
+                space_tracks.add_visit(visit, self._filter)
             for track in space_tracks.tracks.values():
                 if track.cursors:
                     self._changed_tracks[track] = None
@@ -135,8 +155,6 @@ class Lookahead:
                     self._missed_tracks.pop(track, None)
                     self._missed_tracks[track] = self._unchecked_tracks[track] = None
         self._settle_misses()
-        has_new_step = any(track.needs_cursor for track in self._unchecked_tracks)
-        self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
 
     def advance_search(self) -> None:
         """Look for new misses where sequences are known to be, and then search for one slice of time."""
@@ -268,6 +286,7 @@ class Lookahead:
             for track in tracks:
                 with contextlib.suppress(*self.ignored_errors):
                     candidates += [(track, candidate) for candidate in track.iterate_candidates(batch)]
+                    self._match_member_index(track.history, batch)
             if any(candidate.is_restart for _, candidate in candidates):
                 break
         candidates.sort(key=lambda item: item[1].rank, reverse=True)
@@ -277,6 +296,9 @@ class Lookahead:
                 self._changed_tracks[track] = None
             if cursor is not None and cursor.is_useful:
                 self._search.add_result(candidate.column.sequence)
+                for other in self._missed_tracks:  # Its reader's miss is also a step in other spaces.
+                    if other.miss and other.miss.stream == cursor.last_step.stream:
+                        other.miss = None
                 self._settle_misses()
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
                 is_conclusive = candidate.is_restart or len(candidate.pairs) > 1
@@ -286,10 +308,17 @@ class Lookahead:
                 return True
         return False
 
+    def _match_member_index(self, history: StepHistory, batch: Batch) -> None:
+        path = history.steps[-1].path
+        if history.space.key == (path, "") and batch.has_fields and not self._locator.has_member_index(path):
+            steps = history.list_steps(MEMBER_STEP_COUNT + 1, history.steps[-1].stream)
+            if index := find_member_index(batch, steps[:-1], history.space.sizes[0]):
+                self._add_visits(self._locator.add_member_index(index, steps))
+
     def _start_refinement(self, track: Track) -> None:
         """More steps tell sequences apart better, so attempts are repeated, at growing intervals."""
         if self._refinement is None and track.found_count >= track.next_outer_search_count:
-            track.next_outer_search_count = 3 * track.found_count
+            track.next_outer_search_count = 4 * track.found_count
             self._refinement = self._find_outer_loop(track)
         cursor, step_count = track.newest_cursor, track.history.step_count
         is_due = (
@@ -304,17 +333,23 @@ class Lookahead:
                 self._refinement = self._refine_cursors(track, cursor)
 
     def _find_outer_loop(self, track: Track) -> Iterator[None]:
-        for outer_loop in search_outer_loop(track.found_sequences):
-            if outer_loop is not None:
-                track.set_outer_loop(outer_loop)
+        memories = self._processes.list_memories(track.inner_loops[-1].cursor.last_step.pid)
+        for result in search_outer_loop(track.inner_loops, memories):
+            if isinstance(result, Candidate):
+                self._search.add_result(result.column.sequence)
+            if result is not None:
+                track.set_outer_loop(result)
                 self._changed_tracks[track] = None
             yield None
 
     def _refine_cursors(self, track: Track, cursor: Cursor) -> Iterator[None]:
         """The track's newest cursor may change meanwhile, since the loop may restart."""
-        memory = cursor.columns[0].sequence.memory
+        sequence = cursor.columns[0].sequence
         add_siblings(cursor)
-        for source in itertools.chain(self._list_file_tables(cursor), iterate_all_containers(memory)):
+        # A further column is as long as the sequence, and a table as its largest value.
+        min_length = min(len(sequence.bounds), cursor.read_keys().max() if needs_table(cursor) else math.inf)
+        containers = iterate_all_containers(sequence.memory, int(max(MIN_LENGTH, min_length)))
+        for source in itertools.chain(self._list_file_tables(cursor), containers):
             newest = track.newest_cursor
             if not (newest and (source is None or needs_refinement(newest))):
                 return

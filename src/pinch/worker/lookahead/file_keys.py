@@ -1,6 +1,7 @@
 """The field of a loop's records that selects the file: a path, an index, or an open handle."""
 
 import functools
+import itertools
 from collections.abc import Hashable, Iterable
 
 from pinch.worker.lookahead.matching import Pairs
@@ -11,6 +12,7 @@ from pinch.worker.lookahead.sequences import Content, Sequence
 GROUP_LENGTH = 64  # Keys are read this many at a time.
 CACHED_GROUP_COUNT = 64
 MAX_KEY_COUNT = 4096
+MIN_PAIR_COUNT = 5
 
 
 class FileKeys:
@@ -56,18 +58,27 @@ def find_file_keys(
     """
     field = sequence.value_encoding.field
     offsets = range(0, MAX_BLOCK_BYTES if field else 0, WORD_BYTES)
-    candidates = [FileKeys(sequence, (*field[:-1], offset)) for offset in offsets]
-    candidates += map(FileKeys, siblings)
-    for candidate in candidates:
+    # An address is last, since a pool's workers have their own copies of each object.
+    fields = (FileKeys(sequence, (*field[:-1], offset)) for offset in offsets)
+    candidates = []
+    for candidate in itertools.chain(map(FileKeys, siblings), fields):
+        candidates.append(candidate)
         if previous and candidate.layout == previous.layout:
             candidate.paths = previous.paths.copy()
-            if all(candidate.get_path(index) == step.path for index, step in pairs):
+            if all(candidate.get_path(index) == step.path for index, step in pairs[-MIN_PAIR_COUNT:]):
                 return candidate
-            candidate.paths.clear()
+    # The earliest steps may have matched by chance.
+    return choose_file_keys(candidates, sequence, pairs) or choose_file_keys(
+        candidates, sequence, pairs[-MIN_PAIR_COUNT:]
+    )
+
+
+def choose_file_keys(candidates: list[FileKeys], sequence: Sequence, pairs: Pairs) -> FileKeys | None:
     path_count = len({step.path for _, step in pairs})
     indexes = sequence.clip_indexes(pairs[0][0], pairs[0][0] + GROUP_LENGTH)
     best, best_count = None, len(indexes)  # A field without a repeated value predicts no file.
     for candidate in candidates if path_count > 1 else ():
+        candidate.paths.clear()
         if all(candidate.add_path(index, step.path) for index, step in pairs):
             key_count = len(set(map(candidate.get_key, indexes)))
             if len(candidate.paths) == path_count and key_count < best_count:

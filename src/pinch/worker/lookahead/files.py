@@ -26,7 +26,6 @@ from pinch.model.manifest import (
     PageReference,
     decode_page,
 )
-from pinch.policy.inference.columns import Array
 from pinch.policy.inference.protocol import PATH_ENCODING
 from pinch.policy.inference.source import Extent, Read
 from pinch.worker.lookahead.recent_files import (
@@ -36,7 +35,6 @@ from pinch.worker.lookahead.recent_files import (
     list_ranges,
     list_step_files,
 )
-from pinch.worker.lookahead.sequences import Sequence
 from pinch.worker.lookahead.spaces import Box, ByteSpace, Space, list_cells
 
 Argument = TypeVar("Argument")
@@ -254,7 +252,9 @@ class NameRule(NamedTuple):
     path_parts: tuple[str, ...]
 
     def create_path(self, text: str) -> str:
-        return text.removeprefix(self.prefix).removesuffix(self.suffix).join(self.path_parts)
+        """The directories in `prefix` stand for any."""
+        text = text.split("/", self.prefix.count("/"))[-1].removeprefix(self.prefix.rpartition("/")[2])
+        return text.removesuffix(self.suffix).join(self.path_parts)
 
 
 def get_common_prefix(texts: list[str]) -> str:
@@ -267,7 +267,7 @@ def get_common_suffix(texts: list[str]) -> str:
 
 def list_cores(paths: list[str]) -> list[list[str]]:
     """Return the parts in which `paths` differ: for the whole paths, and for each of their components."""
-    columns = [paths, *map(list, zip(*(path.split("/") for path in paths), strict=True))]
+    columns = [paths, *map(list, zip(*(path.split("/") for path in paths), strict=False))]
     cores = []
     for texts in columns:
         start, end = (
@@ -293,14 +293,3 @@ def find_name_rule(texts: list[str], paths: list[str], core: str) -> NameRule | 
         text_head.removesuffix(head), text_tail.removeprefix(tail), tuple(paths[0].split(head + core + tail))
     )
     return rule if list(map(rule.create_path, texts)) == paths else None
-
-
-class NamedPositions(NamedTuple):
-    """A sequence of names, as positions in a space."""
-
-    rule: NameRule
-    space: Space
-
-    def read_positions(self, sequence: Sequence, indexes: range) -> Array:
-        names = [self.rule.create_path(text) for text in sequence.read_texts(indexes)]
-        return np.array(self.space.find_positions(names), np.float64)

@@ -11,6 +11,7 @@ from typing import TypeVar
 from pinch.policy.inference.protocol import HDF5_SUFFIXES
 from pinch.policy.inference.source import Read
 from pinch.policy.inference.targets import MIN_TARGET_BYTES, ContiguousArray, GridTarget, Location, Target
+from pinch.policy.predictors.lru import touch_entry
 from pinch.worker.lookahead.files import (
     NUMBER,
     FileFinder,
@@ -20,9 +21,10 @@ from pinch.worker.lookahead.files import (
     SeriesSpace,
     get_family,
 )
+from pinch.worker.lookahead.members import MemberIndex
 from pinch.worker.lookahead.recent_files import RecentFiles
 from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, JoinedSpace, Space, get_volume
-from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Visit
+from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, Visit
 
 SpaceType = TypeVar("SpaceType", bound=Space)
 
@@ -65,6 +67,7 @@ class Locator:
         self._get_family = functools.lru_cache(MAX_SPACE_COUNT)(lambda key: Family())
         self._get_array_kind = functools.lru_cache(MAX_KIND_COUNT)(lambda key: ArrayKind())
         self._spaces: OrderedDict[Hashable, Space] = OrderedDict()
+        self._member_indexes: OrderedDict[str, MemberIndex] = OrderedDict()  # By path.
         self._recent_files = RecentFiles()
         self._read_numbers = itertools.count()
         self._last_paths: dict[int, str] = {}  # By stream.
@@ -83,16 +86,34 @@ class Locator:
                 known = ContiguousArray(read.path, "", 0, (read.file_size,), 0).locate(
                     read.offset, read.length
                 )
-            for target, space, box in self._locate_in_arrays(known):
-                visit = self._create_visit(read, number, box)
-                if isinstance(target, GridTarget) and target.names:
-                    visit = visit._replace(path=target.names[box[0][0]])
-                yield space, visit
-                if 4 * get_volume(box) <= math.prod(space.sizes):
-                    yield from self._locate_in_joined_space(space, visit._replace(path=target.path))
+            if index := self._member_indexes.get(read.path):
+                known = [*index.locate_read(read), *known]
+            yield from self._locate_in_targets(read, number, known)
             if all(target.path == read.path for target, _ in known):  # It is no chunk of a Zarr array.
                 yield from self._locate_file(read, number)
                 yield from self._locate_in_series(read, number)
+
+    def has_member_index(self, path: str) -> bool:
+        return path in self._member_indexes
+
+    def add_member_index(self, index: MemberIndex, steps: list[Step]) -> Iterator[tuple[Space, Visit]]:
+        """Yield the members that `steps`, which are byte ranges of the index's file, have read."""
+        touch_entry(self._member_indexes, steps[0].path, lambda: index, MAX_KIND_COUNT)
+        for step in steps:
+            read = Read(step.path, 0, step.box[0][0], step.length, step.stream, False, step.is_missed)
+            yield from self._locate_in_targets(read, step.read_number, index.locate_read(read))
+
+    def _locate_in_targets(
+        self, read: Read, number: int, locations: list[Location]
+    ) -> Iterator[tuple[Space, Visit]]:
+        for target, space, box in self._locate_in_arrays(locations):
+            visit = self._create_visit(read, number, box)
+            if isinstance(target, GridTarget) and target.names:
+                yield space, visit._replace(path=target.names[box[0][0]])
+            else:
+                yield space, visit
+            if 4 * get_volume(box) <= math.prod(space.sizes):
+                yield from self._locate_in_joined_space(space, visit._replace(path=target.path))
 
     def _create_visit(self, read: Read, number: int, box: Box) -> Visit:
         return Visit(box, read.stream, self._get_pid(read.stream), read.path, read.is_missed, number)

@@ -74,11 +74,20 @@ class AxisMap:
         self.scale = 1.0
         self.error = 0.0  # The width of the band in which starts lie, beyond rounding.
         self.length = 0.0  # Of a typical step.
+        self._unfitted_count = 0  # Of samples.
         self._scale_error = 0.0
         self._max_margin = 0.0  # By which an extrapolated range is widened, while the scale is an estimate.
         self._value_range = 0.0, 0.0
         self._knots: tuple[Array, Array] | None = None
         self._start = self._stop = Edge(0, 1, 0)
+
+    @property
+    def is_stale(self) -> bool:
+        return 4 * self._unfitted_count >= len(self.samples)
+
+    def add_sample(self, sample: Sample) -> None:
+        self.samples.append(sample)
+        self._unfitted_count += 1
 
     def get_range(self, step: Step) -> tuple[int, int]:
         start, stop = step.box[self.axis]
@@ -90,6 +99,7 @@ class AxisMap:
         return is_match
 
     def fit_samples(self) -> None:
+        self._unfitted_count = 0
         rows = [(value, next_value, *self.get_range(step)) for value, next_value, step in self.samples]
         rows = rows[:-1] if self.side == STOP else rows  # The last step may be incomplete.
         values, next_values, starts, stops = np.array(rows, np.float64).T

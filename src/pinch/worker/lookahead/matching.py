@@ -21,6 +21,8 @@ LOOSE_BITS = 3  # For each step, where compression or read-ahead moves the start
 RATIO_TEST_COUNT = 4
 MAX_SURVIVOR_COUNT = 1 << 12
 MAX_SEED_COUNT = 4
+MAX_OLDER_PATTERN_COUNT = 6
+MIN_IRREGULAR_STEP_COUNT = 12  # By then, a sequence whose values each have a step has usually been found.
 RESIDUAL_MARGIN = 1.3  # Least squares do not minimize the range of the residuals.
 UNMATCHED_STEP_BITS = 2
 
@@ -75,10 +77,12 @@ class Pattern:
         for is_reversed, tests in zip((False, True), self._tests, strict=True):
             if count <= 0 or not tests:
                 continue
-            mask = np.ones(count, bool)
-            for offset, low, high in tests:
-                mask &= (ratios[offset : offset + count] >= low) & (ratios[offset : offset + count] <= high)
-            if len(survivors := np.flatnonzero(mask)[:MAX_SURVIVOR_COUNT]):
+            offset, low, high = tests[0]
+            survivors = np.flatnonzero((ratios[offset:][:count] >= low) & (ratios[offset:][:count] <= high))
+            for offset, low, high in tests[1:] if len(survivors) else ():
+                selected = ratios[survivors + offset]
+                survivors = survivors[(selected >= low) & (selected <= high)]
+            if len(survivors := survivors[:MAX_SURVIVOR_COUNT]):
                 offsets = np.arange(length)[:: -1 if is_reversed else 1]
                 scales, residuals = fit_line(values[survivors[:, None] + offsets], self.starts)
                 errors = np.where(scales > 0, np.ptp(residuals, axis=1), np.inf)
@@ -100,20 +104,25 @@ class Pattern:
         # A step before the pattern is reached from its successor, and a later one from its predecessor.
         step_bits = np.insert(self._jump_bits, self.indexes.start, 0)
         gains = step_bits[:, None] - np.log2(2 * slacks / self.tolerance)
-        bits, pairs = extend_match(self.steps, self.indexes, hits, gains, first_index)
+        starts, stops = np.array([step.box[self.axis] for step in self.steps]).T[..., None]
+        is_covered = ((predictions > starts + slacks) & (predictions < stops)).any(axis=0)
+        bits, pairs = extend_match(
+            self.steps, self.indexes, hits, gains, first_index, is_covered & ~hits.any(axis=0)
+        )
         return bits + sum_pattern_bits(self._jump_bits, self.indexes), pairs
 
 
 def extend_match(
-    steps: list[Step], rows: range, hits: Array, gains: Array, first_index: int
+    steps: list[Step], rows: range, hits: Array, gains: Array, first_index: int, is_covered: Array
 ) -> tuple[float, Pairs]:
     """Align the steps around those at `rows`, whose values have the indexes from 0 on.
 
     `hits` and `gains` have a row for each step and a column for each value. Values may be skipped or slightly
     reordered, since caches hide reads and threads overtake each other. Earlier steps may be of another loop.
+    A value that `is_covered` lies within the step of another, so it has no step of its own.
     """
     pairs = list(enumerate(steps[rows.start : rows.stop]))
-    total_bits = 0.0
+    total_bits, ranks = 0.0, np.cumsum(~is_covered)
     for direction, column, others in (
         (1, len(rows) - 1 - first_index, range(rows.stop, len(steps))),
         (-1, -first_index, range(rows.start - 1, -1, -1)),
@@ -122,7 +131,7 @@ def extend_match(
         pending: Pairs = []
         for row in others:
             columns = np.flatnonzero(hits[row])
-            distances = np.abs(columns - column - direction)
+            distances = np.abs(ranks[columns] - ranks[column] - direction)
             scores = gains[row, columns] - 2 * np.log2(1 + distances) - (distances > 0)
             if len(columns) and (scores.max() > 0 or not distances.min()):
                 bits, column = bits + max(float(scores.max()), 0), int(columns[scores.argmax()])
@@ -146,30 +155,40 @@ def list_ratio_tests(starts: Array, tolerance: float) -> list[tuple[int, float, 
     return sorted(tests, key=lambda test: math.atan(test[2]) - math.atan(test[1]))[:RATIO_TEST_COUNT]
 
 
-def create_patterns(space: Space, steps: list[Step], axis: int, count: int) -> list[Pattern]:
-    """Return the shortest selective patterns: up to `count` tight ones, newest first, and a loose one."""
+def find_selective_window(jump_bits: Array, stop: int) -> range | None:
+    """Return the fewest steps before the one at `stop` whose distances are evidence enough."""
+    lengths = range(MIN_PATTERN_LENGTH, min(stop, MAX_PATTERN_LENGTH) + 1)
+    windows = (range(stop - length, stop) for length in lengths)
+    return next(
+        (window for window in windows if sum_pattern_bits(jump_bits, window) >= MIN_PATTERN_BITS), None
+    )
+
+
+def list_tight_windows(steps: list[Step], jump_bits: Array, is_ascending: bool) -> list[range]:
+    """Few windows have consecutive values if the loop skips some, or if ascending neighbors join."""
+    if not (newest := find_selective_window(jump_bits, len(steps))):
+        return []
+    is_irregular = is_ascending or len(steps) >= MIN_IRREGULAR_STEP_COUNT
+    stops = range(len(steps) - 1, 0, -1) if is_irregular else [len(steps) - max(len(newest) // 2, 3)]
+    windows = list(filter(None, (find_selective_window(jump_bits, stop) for stop in stops)))
+    if is_ascending:
+        windows.sort(key=lambda window: sum(steps[index].length for index in window[:-1]))
+    return [newest, *windows[:MAX_OLDER_PATTERN_COUNT]]
+
+
+def create_patterns(space: Space, steps: list[Step], axis: int) -> list[Pattern]:
+    """Return the shortest selective patterns: tight ones, and a loose one of the newest steps."""
     starts = get_starts(steps, axis)
     if len(steps) < MIN_PATTERN_LENGTH or not (spread := estimate_spread(starts[-MAX_PATTERN_LENGTH:])):
         return []
     granule = get_granule(starts[-2 * MIN_PATTERN_LENGTH :]) if space.is_bytes else 1
-    tolerances = [(float(max(granule, space.tolerance)), count)]
-    if spread / 2**LOOSE_BITS > 2 * tolerances[0][0]:
-        tolerances.append((spread / 2**LOOSE_BITS, 1))
-    patterns = []
-    for tolerance, pattern_count in tolerances:
-        jump_bits, stop = estimate_jump_bits(starts, spread, tolerance), len(steps)
-        for _ in range(pattern_count):
-            windows = (
-                range(stop - length, stop)
-                for length in range(MIN_PATTERN_LENGTH, min(stop, MAX_PATTERN_LENGTH) + 1)
-            )
-            indexes = next(
-                (window for window in windows if sum_pattern_bits(jump_bits, window) >= MIN_PATTERN_BITS),
-                None,
-            )
-            if indexes is None:
-                break
-            patterns.append(Pattern(steps, indexes, axis, tolerance, jump_bits))
-            patterns[-1].is_loose = tolerance > tolerances[0][0]
-            stop -= max(len(indexes) // 2, 3)
+    tolerance = float(max(granule, space.tolerance))
+    jump_bits = estimate_jump_bits(starts, spread, tolerance)
+    windows = list_tight_windows(steps, jump_bits, get_quantile(np.diff(starts), 0.2) > 0)
+    patterns = [Pattern(steps, window, axis, tolerance, jump_bits) for window in windows]
+    if (loose_tolerance := spread / 2**LOOSE_BITS) > 2 * tolerance:
+        jump_bits = estimate_jump_bits(starts, spread, loose_tolerance)
+        if window := find_selective_window(jump_bits, len(steps)):
+            patterns.append(Pattern(steps, window, axis, loose_tolerance, jump_bits))
+            patterns[-1].is_loose = True
     return patterns

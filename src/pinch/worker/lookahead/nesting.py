@@ -1,19 +1,29 @@
-"""A loop over sequences that all exist in advance, such as a list of arrays or the tasks of a pool."""
+"""A loop over sequences that exist in advance: a list of arrays, a pool's tasks, or slices of one array."""
 
-import functools
-import itertools
+import contextlib
+import math
 from collections import deque
 from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from pinch.policy.inference.columns import Array
-from pinch.worker.lookahead.containers import iterate_containers, iterate_dictionaries, iterate_object_fields
+from pinch.worker.lookahead.candidates import Candidate
+from pinch.worker.lookahead.containers import (
+    iterate_containers,
+    iterate_object_columns,
+    iterate_object_fields,
+)
+from pinch.worker.lookahead.cursor import Cursor
+from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory
 from pinch.worker.lookahead.objects import OB_TYPE, load_field
 from pinch.worker.lookahead.segments import list_segments
 from pinch.worker.lookahead.sequences import POINTER, Content, Sequence
 
 MAX_OUTER_LENGTH = 1 << 14
+INNER_HEAD_LENGTH = 6
+MAX_SLICE_LENGTH = 64  # Readers of longer slices are too far apart to share a forecast.
 MAX_DISTANCE = 16  # In elements, between sequences that readers begin one after the other.
 
 
@@ -42,6 +52,8 @@ class OuterLoop:
                 self._pointers.memory, range(address, address + 2 * OB_TYPE), min_length=1
             )
             matches = [other for other in others if other.encoding == model.encoding]
+            if len(matches) > 1:  # A matrix, which the loop may read as one sequence.
+                matches = [other for other in matches if other.stride == model.stride]
             if len(matches) == 1:  # Of several columns, it is unknown which one the loop uses.
                 return index, matches[0]._replace(table=model.table)
         return None
@@ -51,23 +63,87 @@ def load_owners(pointers: Sequence, indexes: range) -> Array:
     return load_field(pointers.memory, pointers.read_items(indexes), pointers.encoding.field)
 
 
-def search_outer_loop(found_sequences: deque[Sequence]) -> Iterator[OuterLoop | None]:
-    """Yield None between steps, and last a container in which the newest sequence follows an earlier one.
+class InnerLoop(NamedTuple):
+    cursor: Cursor
+    head: list[float] | list[str]  # Its first elements, which outlast its memory.
 
-    The caller appends to `found_sequences` meanwhile. An executor deletes the tasks that have finished.
-    """
-    memory, address = found_sequences[-1].memory, found_sequences[-1].owner_address
-    iterate_columns = functools.partial(iterate_object_fields, memory.load_word(address + OB_TYPE))
-    for segment in (yield from list_segments(memory)).likely:
-        for pointers in itertools.chain(
-            iterate_containers(memory, segment, iterate_columns),
-            iterate_dictionaries(memory, segment, iterate_columns),
+    @staticmethod
+    def create(cursor: Cursor) -> "InnerLoop":
+        return InnerLoop(cursor, read_head(cursor.columns[0].sequence, INNER_HEAD_LENGTH))
+
+    @property
+    def sequence(self) -> Sequence:
+        return self.cursor.columns[0].sequence
+
+
+def read_head(sequence: Sequence, length: int) -> list[float] | list[str]:
+    sequence, indexes = sequence._replace(table=None), sequence.bounds[:length]
+    is_name = sequence.encoding.content is Content.NAME
+    return sequence.read_texts(indexes) if is_name else list(sequence.read_keys(indexes).tolist())
+
+
+def find_slice(elements: list[Any], head: list[Any]) -> int | None:
+    with contextlib.suppress(ValueError):
+        index = elements.index(head[0])
+        while elements[index : index + len(head)] != head:
+            index = elements.index(head[0], index + 1)
+        return index
+    return None
+
+
+def match_slices(container: Sequence, loops: deque[InnerLoop]) -> Candidate | None:
+    """A pool's workers get copies of batches. Return the cursor's candidate if `container` has two nearby."""
+    cursor, sequence = loops[-1].cursor, loops[-1].sequence
+    is_name = [other.encoding.content is Content.NAME for other in (container, sequence)]
+    if len(sequence.bounds) > min(len(container.bounds) // 2, MAX_SLICE_LENGTH) or is_name[0] != is_name[1]:
+        return None
+    elements = read_head(container, MAX_OUTER_LENGTH // container.encoding.cost)
+    *earlier, index = (find_slice(elements, loop.head) for loop in loops)
+    max_distance = MAX_DISTANCE * len(sequence.bounds)
+    if index is None or not any(
+        other is not None and abs(other - index) <= max_distance for other in earlier
+    ):
+        return None
+    whole = container.rebase(index - sequence.bounds.start)._replace(table=sequence.table)
+    return Candidate(math.inf, cursor.columns[0]._replace(sequence=whole), cursor.pairs, cursor.step_bits)
+
+
+def match_pointers(pointers: Sequence, loops: deque[InnerLoop]) -> OuterLoop | None:
+    """Return a loop in which the newest sequence follows an earlier one, or tasks that have been deleted."""
+    owners = load_owners(pointers, pointers.clip_indexes(0, MAX_OUTER_LENGTH))
+    *earlier, newest = (loop.sequence.owner_address for loop in loops)
+    indexes = np.flatnonzero(owners == newest).tolist()
+    is_match = len(indexes) == 1 and {0, *earlier} & set(owners[: indexes[0]][-MAX_DISTANCE:].tolist())
+    return OuterLoop(pointers, indexes[0]) if is_match else None
+
+
+def search_outer_loop(
+    loops: deque[InnerLoop], memories: list[ProcessMemory]
+) -> Iterator[OuterLoop | Candidate | None]:
+    """Yield None between steps, and last a result. The caller appends to `loops` meanwhile."""
+    inner = loops[-1].sequence
+    inner_type = inner.memory.load_word(inner.owner_address + OB_TYPE)
+
+    def iterate_columns(pointers: Sequence) -> Iterator[Sequence]:
+        if pointers.memory is inner.memory:
+            yield from iterate_object_fields(inner_type, pointers)
+        if (
+            len(inner.bounds) <= min(len(pointers.bounds) // 2, MAX_SLICE_LENGTH)
+            and pointers.stride == WORD_BYTES
         ):
-            if pointers.encoding[:2] == (POINTER, Content.VALUE):
-                owners = load_owners(pointers, pointers.clip_indexes(0, MAX_OUTER_LENGTH))
-                *earlier, newest = (inner.owner_address for inner in found_sequences)
-                indexes = np.flatnonzero(owners == newest).tolist()
-                if len(indexes) == 1 and {0, *earlier} & set(owners[: indexes[0]][-MAX_DISTANCE:].tolist()):
-                    yield OuterLoop(pointers, indexes[0])
-                    return
-        yield None
+            yield from iterate_object_columns(pointers)
+
+    for memory in memories:
+        for segment in (yield from list_segments(memory)).likely:
+            containers = iterate_containers(
+                memory, segment, iterate_columns, has_dictionaries=memory is inner.memory
+            )
+            results = (
+                (match_pointers if other.encoding[:2] == (POINTER, Content.VALUE) else match_slices)(
+                    other, loops
+                )
+                for other in containers
+            )
+            yield (result := next(filter(None, results), None))
+            if result:
+                return

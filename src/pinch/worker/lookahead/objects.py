@@ -21,10 +21,11 @@ TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS = 32, 40, 168
 HAS_GC, IS_INT, IS_LIST, IS_TUPLE, IS_STR, IS_TYPE = 1 << 14, 1 << 24, 1 << 25, 1 << 26, 1 << 28, 1 << 31
 IS_DICT, HAS_MANAGED_DICT = 1 << 29, 1 << 4
 DIGIT_BITS = 30
-STR_STATE, COMPACT_ASCII = 32, 0b11 << 5
+STR_STATE, COMPACT_ASCII, INTERNED = 32, 0b11 << 5, 0b11
 STR_TRAILER_BYTES = {80: 32, 64: 24}  # By the size of str: its fields that a compact ASCII string omits.
 PREHEADER_BYTES = 32  # An instance's pointer to its attributes precedes it.
-MAX_OBJECT_BYTES = 128
+MAX_OBJECT_BYTES = 256
+MAX_TUPLE_BYTES, MAX_INSTANCE_BYTES = 128, 64  # Of the part that is searched.
 MAX_BLOCK_BYTES = 320  # Of the part of a dictionary's or a list's storage that is searched.
 MAX_TEXT_BYTES = 512
 MAX_INTEGER = 1 << 45
@@ -69,7 +70,7 @@ def get_type(memory: ProcessMemory, address: int) -> Type | None:
     if flags & IS_LIST:
         return Type(Kind.LIST, range(OB_ITEM, OB_ITEM + 1))
     if flags & IS_TUPLE:
-        return Type(Kind.TUPLE, range(size, MAX_OBJECT_BYTES, WORD_BYTES))
+        return Type(Kind.TUPLE, range(size, MAX_TUPLE_BYTES, WORD_BYTES))
     if flags & IS_DICT:
         return Type(Kind.DICT, range(MA_KEYS, MA_KEYS + 2 * WORD_BYTES, WORD_BYTES))
     if size == OB_ITEM and not item_bytes and not flags & HAS_GC:
@@ -77,7 +78,7 @@ def get_type(memory: ProcessMemory, address: int) -> Type | None:
     if flags & HAS_GC and size <= MAX_OBJECT_BYTES and not item_bytes:
         if not flags & HAS_MANAGED_DICT:  # The words around it belong to other objects.
             return Type(Kind.CONTAINER, range(OB_SIZE, size, WORD_BYTES))
-        return Type(Kind.CONTAINER, range(-PREHEADER_BYTES, max(size, MAX_OBJECT_BYTES // 2), WORD_BYTES))
+        return Type(Kind.CONTAINER, range(-PREHEADER_BYTES, max(size, MAX_INSTANCE_BYTES), WORD_BYTES))
     return Type(Kind.OTHER)
 
 
@@ -190,7 +191,7 @@ def iterate_fields(
         # Python 3.12 marks the pointer to an instance's attributes by subtracting 1.
         tag = memory.load_word(samples[0] + offset) & 1
         parts = [memory.load_word(sample + offset) + tag for sample in samples]
-        if len(set(parts)) < len(parts) - 1 or not all(map(is_pointer, parts)):
+        if len(set(parts)) == 1 < len(parts) or not all(map(is_pointer, parts)):
             continue
         is_storage = get_object_type(memory, parts[0]) is None
         if is_storage and (object_type is None or offset in (-2 * WORD_BYTES, -WORD_BYTES)):

@@ -71,7 +71,7 @@ def serve_agent() -> None:
             next_trim_time = time.monotonic() + TRIM_INTERVAL_SECONDS
         if select.select([incoming_reads], [], [], 0 if has_work else None)[0]:
             miss_seconds, rows, misses = receive_frame(incoming_reads)[0]
-            reads = [Read(*fields) for fields in rows]
+            reads = lookahead.filter_reads(list(map(Read._make, rows)))
             locations = inference.add_reads(reads)
             if scope:
                 with contextlib.suppress(Exception):

@@ -1,12 +1,13 @@
 """Improves a cursor with further sequences: one for each other axis, for the stops, or a table of offsets."""
 
+import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from pinch.policy.inference.columns import Array, get_quantile
-from pinch.worker.lookahead.containers import iterate_containers
+from pinch.worker.lookahead.containers import iterate_containers, iterate_own_columns
 from pinch.worker.lookahead.cursor import Column, Cursor
 from pinch.worker.lookahead.file_keys import FileKeys, find_file_keys
 from pinch.worker.lookahead.mapping import START, STOP, AxisMap, Sample, fit_line, get_granule
@@ -148,7 +149,11 @@ def iterate_siblings(sequence: Sequence) -> Iterator[Sequence]:
         offsets = range(item_bytes - abs(sequence.stride), abs(sequence.stride), item_bytes)
         yield from (sequence._replace(address=sequence.address + offset) for offset in offsets if offset)
     else:
-        others = iterate_containers(sequence.memory, get_segment(sequence.owner_address))
+        neighbors = iterate_containers(sequence.memory, get_segment(sequence.owner_address))
+        others = itertools.chain(
+            iterate_own_columns(sequence),
+            (other for other in neighbors if other.owner_address != sequence.owner_address),
+        )
         yield from filter(None, (align_sequence(other, sequence) for other in others))
 
 

@@ -3,14 +3,18 @@
 Each yields None between steps of about a millisecond, so that its caller can follow new reads.
 """
 
+import itertools
+import math
+from bisect import bisect_left, bisect_right
 from collections import OrderedDict
 from collections.abc import Callable, Generator, Iterable, Iterator
 
 import numpy as np
 
-from pinch.worker.lookahead.containers import iterate_container_runs, iterate_containers, iterate_dictionaries
+from pinch.worker.lookahead.containers import MIN_TUPLE_LENGTH, iterate_container_runs, iterate_containers
 from pinch.worker.lookahead.memory import ProcessMemory
-from pinch.worker.lookahead.raw_arrays import iterate_raw_runs
+from pinch.worker.lookahead.objects import Kind, get_object_type
+from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_raw_runs
 from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_segments
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Run, Sequence, create_batches
 
@@ -20,7 +24,7 @@ MAX_TAIL_LENGTH = 1 << 22
 MAX_CONTAINER_COUNT = 2048
 MAX_RETAINED_LENGTH = 1 << 16
 MAX_PAIR_COUNT = 96
-MIN_TABLE_LENGTH = 32
+MIN_TABLE_LENGTH = 16
 MAX_RECENT_COUNT = 12
 COLUMN_STEPS = (range(2, 5), range(5, 17))
 
@@ -43,29 +47,17 @@ class Search:
             self._recent.popitem(last=False)
 
     def iterate_recent_batches(self, memories: list[ProcessMemory]) -> Iterator[Batch]:
-        """Forked workers have the same layout, so each is searched where any of them had a sequence."""
+        """Forked workers have the same layout, so each is searched where any of them had a sequence.
+
+        The allocator's pools of the last sequences' objects come first, since they take a 32nd of the time.
+        """
         searched = set()
-        for sequence in reversed(self._recent.values()):
-            memory, segment = (
-                sequence.memory if sequence.memory in memories else memories[-1],
-                get_segment(sequence.owner_address or sequence.address),
-            )
-            if (memory, segment) in searched:
-                continue
-            searched.add((memory, segment))
-            if sequence.bounds == UNBOUNDED:
-                dtype = sequence.encoding.dtype
-                runs = iterate_raw_runs(
-                    memory, segment, [abs(sequence.stride) // np.dtype(dtype).itemsize], [dtype]
-                )
-            else:
-                containers = (
-                    other
-                    for other in iterate_containers(memory, segment)
-                    if other.encoding == sequence.encoding
-                )
-                runs = self._iterate_heads(containers, INDIRECT_HEAD_LENGTH)
-            yield from create_batches(runs)
+        for size, sequence in itertools.product((POOL_BYTES, SEGMENT_BYTES), reversed(self._recent.values())):
+            memory = sequence.memory if sequence.memory in memories else memories[-1]
+            segment = get_segment(sequence.owner_address or sequence.address, size)
+            if (memory, segment) not in searched and (sequence.owner_address or size == SEGMENT_BYTES):
+                searched.add((memory, segment))
+                yield from create_batches(iterate_similar_runs(memory, segment, sequence))
 
     def search_likely_sequences(self, memories: list[ProcessMemory]) -> Pass:
         """The starts of containers, directly and as indexes of each other, and then plain raw arrays."""
@@ -88,12 +80,10 @@ class Search:
         for memory in memories:
             segment_lists.append(segments := (yield from list_segments(memory)))
             for segment in segments.likely:
-                dictionaries = filter(self._is_needed, iterate_dictionaries(memory, segment))
-                yield from create_batches(self._iterate_heads(dictionaries, HEAD_LENGTH))
-                for sequence in filter(self._is_needed, iterate_containers(memory, segment)):
-                    yield from create_batches(
-                        iterate_container_runs(sequence, range(HEAD_LENGTH, MAX_TAIL_LENGTH))
-                    )
+                containers = iterate_containers(
+                    memory, segment, min_length=MIN_TUPLE_LENGTH, has_dictionaries=True
+                )
+                yield from create_batches(iterate_tails(filter(self._is_needed, containers)))
                 yield None
             yield from search_raw_arrays(memory, segments.likely, COLUMN_STEPS[0])
         for memory, segments in zip(memories, segment_lists, strict=True):
@@ -117,7 +107,7 @@ class Search:
         return containers
 
     def _retain_heads(self, sequences: list[Sequence], length: int) -> Iterator[Batch]:
-        for batch in create_batches(self._iterate_heads(sequences, length)):
+        for batch in create_batches(iterate_heads(sequences, length)):
             if not batch.texts and len(self.retained_batches[0]) + len(batch) <= MAX_RETAINED_LENGTH:
                 self.retained_batches[0].append_batch(batch)
             yield batch
@@ -125,10 +115,31 @@ class Search:
     def _is_needed(self, sequence: Sequence) -> bool:
         return sequence.encoding.content is not Content.NAME or self._needs_names()
 
-    @staticmethod
-    def _iterate_heads(sequences: Iterable[Sequence], length: int) -> Iterator[Run]:
-        for sequence in sequences:
-            yield from iterate_container_runs(sequence, range(length))
+
+def iterate_heads(sequences: Iterable[Sequence], length: int) -> Iterator[Run]:
+    for sequence in sequences:
+        yield from iterate_container_runs(sequence, range(length))
+
+
+def iterate_tails(sequences: Iterable[Sequence]) -> Iterator[Run]:
+    """Yield what the likely pass omits."""
+    for sequence in sequences:
+        owner_type = get_object_type(sequence.memory, sequence.owner_address)
+        start = 0 if owner_type and owner_type.kind is Kind.DICT else HEAD_LENGTH
+        yield from iterate_container_runs(sequence, range(start, MAX_TAIL_LENGTH))
+
+
+def iterate_similar_runs(memory: ProcessMemory, segment: range, model: Sequence) -> Iterator[Run]:
+    """Yield the starts of the sequences that are stored like `model`."""
+    dtype, content, _ = model.encoding
+    if model.bounds == UNBOUNDED:
+        return iterate_raw_runs(memory, segment, [abs(model.stride) // np.dtype(dtype).itemsize], [dtype])
+    containers = iterate_containers(
+        memory, segment, (lambda pointers: iter(())) if content is Content.VALUE else None
+    )
+    table = model.table if model.value_encoding.content is Content.NAME else None
+    similar = (other._replace(table=table) for other in containers if other.encoding == model.encoding)
+    return iterate_heads(similar, INDIRECT_HEAD_LENGTH)
 
 
 def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Iterable[int]) -> Pass:
@@ -140,31 +151,29 @@ def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Itera
 def pair_containers(containers: list[Sequence]) -> list[Sequence]:
     """Return sequences of unordered indexes, each with a table that its largest index nearly spans."""
     scored = []
+    tables = sorted(containers, key=lambda table: len(table.bounds))
+    lengths = [len(table.bounds) for table in tables]
     for sequence in containers:
-        if (
-            sequence.encoding.content is not Content.NUMBER
-            and "i" not in sequence.encoding.dtype
-            and "u" not in sequence.encoding.dtype
-        ):
+        dtype, content, _ = sequence.encoding
+        if content is Content.NAME or np.dtype(dtype).kind not in "iu":
             continue
-        if sequence.encoding.content is Content.NAME:
-            continue
-        length = len(sequence.bounds)
         head, tail = (
-            sequence.read_values(range(start, start + MIN_TABLE_LENGTH))
-            for start in (0, length - MIN_TABLE_LENGTH)
+            sequence.read_values(part)
+            for part in (sequence.bounds[:MIN_TABLE_LENGTH], sequence.bounds[-MIN_TABLE_LENGTH:])
         )
         indexes = np.concatenate([head, tail])
         if not (indexes % 1 == 0).all() or indexes.min() < 0 or len(set(np.diff(head).tolist())) < 4:
             continue
-        for table in containers:
-            if table is not sequence and len(table.bounds) / 2 < indexes.max() < len(table.bounds):
-                scored.append((float(indexes.max()) / len(table.bounds) * np.log(length), sequence, table))
+        largest, weight = float(indexes.max()), math.log(len(sequence.bounds))
+        for table in tables[bisect_right(lengths, largest) : bisect_left(lengths, 2 * largest)][
+            :MAX_PAIR_COUNT
+        ]:
+            scored += [(largest / len(table.bounds) * weight, sequence, table)] * (table is not sequence)
     scored.sort(key=lambda item: -item[0])
     return [sequence._replace(table=table) for _, sequence, table in scored[:MAX_PAIR_COUNT]]
 
 
-def iterate_all_containers(memory: ProcessMemory) -> Iterator[Sequence | None]:
+def iterate_all_containers(memory: ProcessMemory, min_length: int) -> Iterator[Sequence | None]:
     for segment in (yield from list_segments(memory)).likely:
-        yield from iterate_containers(memory, segment)
+        yield from iterate_containers(memory, segment, min_length=min_length)
         yield None

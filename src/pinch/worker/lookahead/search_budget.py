@@ -52,6 +52,7 @@ class SearchBudget:
         if is_conclusive:
             self._credit_seconds, self._failed_seconds = MAX_CREDIT_SECONDS, 0
             self._reset_passes()
+            self._next_pass_counts[PassKind.LIKELY] += 1  # Other readers' misses may have the same result.
 
     def is_pass_due(self, kind: PassKind) -> bool:
         return self._miss_count >= self._next_pass_counts[kind]

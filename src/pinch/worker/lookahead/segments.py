@@ -24,9 +24,9 @@ class Segments(NamedTuple):
     unlikely: list[range]
 
 
-def get_segment(address: int) -> range:
-    start = address - address % SEGMENT_BYTES
-    return range(start, start + SEGMENT_BYTES)
+def get_segment(address: int, size: int = SEGMENT_BYTES) -> range:
+    start = address - address % size
+    return range(start, start + size)
 
 
 def list_segments(memory: ProcessMemory) -> Generator[None, None, Segments]:

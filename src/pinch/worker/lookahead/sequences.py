@@ -179,6 +179,10 @@ class Batch:
         return len(self.texts) + len(self.values)
 
     @property
+    def has_fields(self) -> bool:
+        return bool(len(self.values)) and any(sequence.encoding.field for sequence, _ in self._sources)
+
+    @property
     def ratios(self) -> Array:
         """Of each difference between consecutive values to the previous one."""
         if self._ratios is None:
@@ -216,10 +220,19 @@ class Batch:
 
     def find_containers(self, masks: list[Array]) -> list[Sequence]:
         """Return the arrays and lists that have a true element in each of `masks`, which cover `values`."""
-        ranks = np.flatnonzero(np.all([np.logical_or.reduceat(mask, self._starts) for mask in masks], axis=0))
-        return [
-            sequence for rank in ranks.tolist() if (sequence := self._sources[rank][0]).bounds != UNBOUNDED
-        ]
+        is_found = np.all([np.logical_or.reduceat(mask, self._starts) for mask in masks], axis=0)
+        return self._select_containers(is_found)
+
+    def find_ascending_lists(self) -> list[Sequence]:
+        """Return the fields of lists' and dictionaries' items whose values increase."""
+        is_ascending = np.diff(self.values, prepend=0) > 0
+        is_ascending[self._starts] = True
+        sequences = self._select_containers(np.logical_and.reduceat(is_ascending, self._starts))
+        return [sequence for sequence in sequences if sequence.encoding.field and not sequence.table]
+
+    def _select_containers(self, mask: Array) -> list[Sequence]:
+        sequences = (self._sources[rank][0] for rank in np.flatnonzero(mask).tolist())
+        return [sequence for sequence in sequences if sequence.bounds != UNBOUNDED]
 
 
 def create_batches(runs: Iterable[Run]) -> Iterator[Batch]:

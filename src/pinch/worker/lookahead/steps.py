@@ -96,6 +96,11 @@ class StepHistory:
         )
         return list(itertools.islice(steps, count))[::-1]
 
+    def is_explained(self, visit: Visit) -> bool:
+        """Whether a cursor has matched the step of `visit`, which is the last one that was added."""
+        step = self._last_steps.get(visit.pid if self.space.merges_threads else visit.stream)
+        return step is not None and step.is_explained
+
     def list_streams(self) -> set[int]:
         return {step.stream for step in itertools.islice(reversed(self.steps), 2 * RECENT_STEP_COUNT)}
 

@@ -14,17 +14,18 @@ from pinch.worker.lookahead.candidates import (
     match_names,
     match_pattern,
 )
-from pinch.worker.lookahead.cursor import Column, Cursor
+from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.matching import Pattern, create_patterns
-from pinch.worker.lookahead.nesting import OuterLoop
+from pinch.worker.lookahead.nesting import InnerLoop, OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
-from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Sequence
+from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
+from pinch.worker.lookahead.spaces import JoinedSpace
 from pinch.worker.lookahead.steps import Step, StepHistory, Visit
 
 MAX_CURSOR_COUNT = 64
 MAX_AXIS_COUNT = 2  # That are searched. The others are found beside them.
-TIGHT_PATTERN_COUNT = 2
-MAX_MISS_AGE = 16  # In steps. After that, other predictors are doing well without a cursor.
+MAX_MISS_AGE = 48  # In steps. After that, other predictors are doing well without a cursor.
+RECORD_STEP_COUNT = FIRST_REFINEMENT_INTERVAL = 8
 LEAD_STEP_COUNT = 48  # How far before the end of an inner sequence the next one is forecast.
 MIN_FOUND_COUNT = 3  # Restarts before an outer loop is sought.
 MAX_PENDING_COUNT = 3  # Besides one for each reader.
@@ -35,13 +36,14 @@ class Track:
         self.history = history
         self.cursors: list[Cursor] = []
         self.previous = previous  # The last useful cursor, here or in a space of the same kind.
-        self.miss: Step | None = None  # The last step that waited, if no cursor has explained it.
+        self.miss: Step | None = (
+            None  # The last step that no cursor has explained, if a recent one has waited.
+        )
+        self._wait_number = -MAX_MISS_AGE  # Of that step.
         self.next_refinement_count = 0  # In steps.
-        self.refinement_interval = MAX_MISS_AGE // 2
+        self.refinement_interval = FIRST_REFINEMENT_INTERVAL
         self.outer_loop: OuterLoop | None = None
-        self.found_sequences: deque[Sequence] = deque(
-            maxlen=MIN_FOUND_COUNT
-        )  # The last outside `outer_loop`.
+        self.inner_loops: deque[InnerLoop] = deque(maxlen=MIN_FOUND_COUNT)  # The last outside `outer_loop`.
         self.found_count = 0
         self.next_outer_search_count = MIN_FOUND_COUNT  # In found sequences.
         self._pending_indexes: dict[Cursor, int] = {}  # In the outer loop.
@@ -54,8 +56,8 @@ class Track:
 
     @property
     def needs_cursor(self) -> bool:
-        miss = self.miss
-        return bool(miss and not miss.is_explained and self.history.step_count - miss.number <= MAX_MISS_AGE)
+        is_recent = self.history.step_count - self._wait_number <= MAX_MISS_AGE
+        return is_recent and self.miss is not None and not self.miss.is_explained
 
     @property
     def can_search(self) -> bool:
@@ -66,30 +68,35 @@ class Track:
         """Whether a loop over (file, position) records was followed, and the reader still switches files."""
         if not (self.miss and self.previous and self.previous.file_keys):
             return False
-        steps = self.history.list_steps(MAX_MISS_AGE // 2, self.miss.stream)
+        steps = self.history.list_steps(RECORD_STEP_COUNT, self.miss.stream)
         return len({step.path for step in steps}) > 1
 
     @property
     def needs_names(self) -> bool:
         return self.history.space.has_names and self.history.step_count >= NAME_COUNT
 
-    def add_visit(self, visit: Visit) -> None:
+    def add_visit(self, visit: Visit) -> Cursor | None:
+        """If the visit begins a step, return the useful cursor that explains it."""
         step = self.history.add_visit(visit)
         if step is None:
-            return
+            return None
         self._patterns = None
         own = [
             other for other in self.cursors if other.last_step.stream == step.stream and not other.is_pending
         ]
-        for cursor in dict.fromkeys([*own, *self._pending_indexes, *self.cursors]):
-            if cursor.follow_step(step):
-                step.is_explained = cursor.is_useful
-                if cursor in self._pending_indexes and not cursor.is_pending:
-                    self._note_start(self._pending_indexes.pop(cursor))
-                    self._take_streams(cursor)
-                break
-        if step.is_missed and not step.is_explained:
+        cursors = dict.fromkeys([*own, *self._pending_indexes, *self.cursors])
+        if cursor := next((other for other in cursors if other.follow_step(step)), None):
+            step.is_explained = cursor.is_useful
+            if cursor in self._pending_indexes and not cursor.is_pending:
+                self._note_start(self._pending_indexes.pop(cursor))
+                self._take_streams(cursor)
+        if step.is_explained:
+            return cursor
+        if step.is_missed:
+            self.miss, self._wait_number = step, step.number
+        elif self.needs_cursor and self.miss and self.miss.stream == step.stream:
             self.miss = step
+        return None
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
         for cursor in filter(Cursor.is_abandoned, self.cursors.copy()):
@@ -109,13 +116,14 @@ class Track:
         if batch.texts and space.has_names:
             for steps in self._list_orders():
                 yield from match_names(batch, self.history, steps)
+        if self.previous is not None:
+            yield from match_known_map(batch, self.history, self.miss, self.previous)
         if len(batch.values):
-            if self.previous is not None:
-                yield from match_known_map(batch, self.history, self.miss, self.previous)
             for pattern in self._get_patterns():
                 yield from filter(self._explains_miss, match_pattern(batch, space, pattern))
-            if not space.is_bytes:
-                yield from match_members(batch, space, self.history.list_steps(2 * MIN_MEMBER_COUNT))
+            if not (space.is_bytes or isinstance(space, JoinedSpace)):
+                steps = self.history.list_steps(2 * MIN_MEMBER_COUNT, pid=self.miss.pid)
+                yield from match_members(batch, space, steps)
 
     def add_cursor(self, candidate: Candidate) -> Cursor | None:
         """Return None if the candidate is no better than the cursor that its reader has."""
@@ -137,13 +145,17 @@ class Track:
             self.previous = cursor
             for step in [*(step for _, step in candidate.pairs), *cursor.other_steps]:
                 step.is_explained = True
-            self._add_found_sequence(column.sequence)
+            self._add_inner_loop(cursor)
         return cursor
 
-    def set_outer_loop(self, outer_loop: OuterLoop) -> None:
+    def set_outer_loop(self, result: OuterLoop | Candidate) -> None:
+        """A candidate is a sequence of which the inner ones are slices."""
         for cursor in list(self._pending_indexes):
             self._retire_cursor(cursor)
-        self.outer_loop, self.found_count, self.next_outer_search_count = outer_loop, 0, MIN_FOUND_COUNT
+        if isinstance(result, Candidate):
+            self.add_cursor(result)
+        self.outer_loop = result if isinstance(result, OuterLoop) else None
+        self.found_count, self.next_outer_search_count = 0, MIN_FOUND_COUNT
 
     def _take_streams(self, cursor: Cursor) -> None:
         for other in self.cursors.copy():
@@ -152,12 +164,15 @@ class Track:
             ):
                 self._retire_cursor(other)
 
-    def _add_found_sequence(self, sequence: Sequence) -> None:
+    def _add_inner_loop(self, cursor: Cursor) -> None:
+        sequence = cursor.columns[0].sequence
         if self.outer_loop and (index := self.outer_loop.find_index(sequence)) is not None:
             self._note_start(index)
-        elif sequence.owner_address not in (0, *(other.owner_address for other in self.found_sequences)):
-            self.found_sequences.append(sequence)
-            self.found_count += 1
+        elif sequence.owner_address:
+            loop = InnerLoop.create(cursor)
+            if all(loop.head != other.head for other in self.inner_loops):
+                self.inner_loops.append(loop)
+                self.found_count += 1
 
     def _note_start(self, index: int) -> None:
         """Each other reader may still be about to begin one earlier sequence."""
@@ -172,15 +187,15 @@ class Track:
         active = [cursor for cursor in self.cursors if not cursor.is_pending and cursor.is_useful]
         if not (self.outer_loop and active and active[-1].is_ordered and not active[-1].file_keys):
             return
-        model, (sequence, axis_map, read_values) = active[-1], active[-1].columns[0]
+        model = active[-1]
         shortfalls = [max(LEAD_STEP_COUNT - cursor.remaining_count, 0) for cursor in active]
         while len(self._pending_indexes) < MAX_PENDING_COUNT + len(active):
             counts = [min(cursor.remaining_count, LEAD_STEP_COUNT) for cursor in self._pending_indexes]
             if sum(counts) >= sum(shortfalls) and len(counts) >= sum(map(bool, shortfalls)):
                 return
-            if (item := self.outer_loop.take_sequence(sequence)) is None:
+            if (item := self.outer_loop.take_sequence(model.columns[0].sequence)) is None:
                 return
-            column = Column(item[1], axis_map, read_values)
+            column = model.columns[0]._replace(sequence=item[1])
             cursor = Cursor(self.history, column, [(-1, model.last_step)], model.step_bits, is_ordered=True)
             cursor.start_following()
             self.cursors.append(cursor)
@@ -193,6 +208,7 @@ class Track:
 
     def _retire_cursor(self, cursor: Cursor) -> None:
         self.cursors.remove(cursor)
+        cursor.step_extents.clear()
         self._pending_indexes.pop(cursor, None)
         self._retired_ids.append(cursor.forecast_id)
 
@@ -210,10 +226,7 @@ class Track:
             for steps in self._list_orders():
                 # The first cell of a step that is still being read may be any of its cells.
                 steps = steps[:-1] if space.merges_threads else steps
-                axes = [
-                    create_patterns(space, steps, axis, TIGHT_PATTERN_COUNT)
-                    for axis in range(len(space.sizes))
-                ]
+                axes = [create_patterns(space, steps, axis) for axis in range(len(space.sizes))]
                 axes = sorted(filter(None, axes), key=lambda patterns: -patterns[0].step_bits)
                 self._patterns += itertools.chain.from_iterable(axes[:MAX_AXIS_COUNT])
         return self._patterns
