@@ -244,6 +244,6 @@ def test_pending_results_survive_a_restore_from_a_backup(create_cluster, tmp_pat
     study.finish_task(earlier)
     study.finish_task(later, status=74)
     cluster.run_pinch("metadata", "allow-gc")
-    cluster.run_pinch("gc", study.name, check=False)
+    cluster.run_pinch("gc", study.name)
     study.commit_results("--expect", 2)
     assert study.read_files() == {"saved/large": create_sequence(1), "earlier/large": create_sequence(2)}

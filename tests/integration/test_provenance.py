@@ -68,6 +68,14 @@ def test_each_saved_file_has_its_own_run(study, cluster, tmp_path):
     assert study.get_provenance("/shared/two")["has_earlier_runs"]
 
 
+def test_adopted_files_are_marked(study, cluster, tmp_path):
+    run_successfully(cluster, study.version, tmp_path / "run", "put 1 out", in_results=True)
+    (tmp_path / "run/out").write_text("edited")
+    study.run_pinch("output", "adopt", tmp_path / "run")
+    study.run_pinch("save", tmp_path / "run", study.name, "--into", "a")
+    assert "may have been changed" in study.run_pinch("provenance", f"{study.name}/a/out").stdout
+
+
 def test_file_that_a_publish_has_changed_loses_its_provenance(study, tmp_path):
     study.run_task("a", "put 1 edited kept")
     study.commit_results("--expect", 1)

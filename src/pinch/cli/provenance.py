@@ -10,6 +10,9 @@ from pinch.model.protocol import Provenance
 from pinch.tools.saving.provenance import find_writer
 from pinch.worker.reports.formatting import format_time, print_fields
 
+CONTINUATION_NOTE = "The run has continued an output directory, so an earlier run may be the writer"
+ADOPTION_NOTE = "`pinch output adopt` has accepted the files, so they may have been changed after the run"
+
 
 @click.command()
 @click.argument("location", metavar="NAME[@VERSION]/PATH")
@@ -32,12 +35,10 @@ def command(location: str, timeout: float, as_json: bool) -> None:
                 "task": writer.task_name or None,
                 "attempt": writer.attempt_number or None,
                 "has_earlier_runs": writer.has_earlier_runs,
+                "is_adopted": writer.is_adopted,
             }
         )
         return
-    caveat = (
-        "The run has continued an output directory, so an earlier run with these inputs may be the writer"
-    )
     print_fields(
         [
             *(("Input", f"{label}, manifest digest {digest}") for label, digest in writer.inputs.items()),
@@ -46,6 +47,7 @@ def command(location: str, timeout: float, as_json: bool) -> None:
             ("Ended", format_time(writer.ended_at) if writer.ended_at else "unknown"),
             ("Run", writer.run_id),
             ("Task", writer.task_name and f"{writer.task_name}, attempt {writer.attempt_number}"),
-            ("Note", caveat if writer.has_earlier_runs else None),
+            ("Note", writer.has_earlier_runs * CONTINUATION_NOTE),
+            ("Note", writer.is_adopted * ADOPTION_NOTE),
         ]
     )

@@ -151,6 +151,6 @@ def command(
             verifies_base=verify_base,
             process_count=processes,
             timeout_seconds=timeout,
-            create_writer=partial(SaveWriter, plan, writer),
+            create_writer=lambda database, metadata: SaveWriter(plan, writer, database),
         )
         publish_and_print(source, name, options, as_json)

@@ -147,8 +147,8 @@ def commit_study(
     plan = call_cluster(partial(prepare_commit, name, options), config)
     writers: list[StudyWriter] = []
 
-    def create_writer(database: sqlite3.Connection) -> StudyWriter:
-        writers.append(StudyWriter(config, plan, options, database))
+    def create_writer(database: sqlite3.Connection, metadata: MetadataClient) -> StudyWriter:
+        writers.append(StudyWriter(plan, options, database, metadata))
         return writers[0]
 
     source = EmptySource()

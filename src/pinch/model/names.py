@@ -11,7 +11,7 @@ from pinch.model.symlinks import split_path
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 LATEST_TAG = "latest"
 DIGEST_PATTERN = "[0-9a-f]{64}"
-DIGEST_PREFIX_PATTERN = "[0-9a-f]{8,64}"
+DIGEST_PREFIX_PATTERN = r"(?!\d{1,18}\Z)[0-9a-f]{8,64}"  # A version number is none.
 SIZE_PATTERN = re.compile(r"(\d+\.?\d*|\.\d+)\s*(?:([kmgtp])(ib?|b)?|b)?", re.IGNORECASE | re.ASCII)
 
 

@@ -122,7 +122,15 @@ async def find_live_digests(
         live_digests.add_digests([reference.digest, *(content for _, content in iterate_chunk_items(page))])
 
     load_pages = partial(_fetch_pages, metadata, list(metadata.addresses), collection.dataset_id)
-    roots = [root.chunk for root in (*(item.root for item in collection.versions), *collection.result_roots)]
+    roots = (version.root.chunk for version in collection.versions)
+    progress.marked_pages |= await walk_pages(load_pages, roots, mark_page, progress.marked_pages)
+    # After a restore, only the storage nodes have the pages of a study's pending results.
+    addresses = [
+        *metadata.addresses,
+        *(item.address for item in collection.placement.members if item.is_live),
+    ]
+    load_pages = partial(_fetch_pages, metadata, addresses, collection.dataset_id)
+    roots = (root.chunk for root in collection.result_roots)
     progress.marked_pages |= await walk_pages(load_pages, roots, mark_page, progress.marked_pages)
     return live_digests
 

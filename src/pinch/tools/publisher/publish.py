@@ -25,7 +25,7 @@ import msgspec
 
 from pinch.common.config import ClientConfig
 from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
-from pinch.common.transport.client import decode_message
+from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.common.transport.tasks import capture_error
 from pinch.model.digest import ChunkReference, count_chunks
@@ -87,7 +87,7 @@ class PublishOptions(NamedTuple):
     check_commit: Callable[[], None] = lambda: None  # Called before each attempt to commit. It may raise.
     check_base: Callable[[VersionTree], Awaitable[None]] | None = None  # Called with each base. It may raise.
     # Instead of `derivation`: the writer derives the version from the latest one, if there is any.
-    create_writer: Callable[[sqlite3.Connection], DerivedManifestWriter] | None = None
+    create_writer: Callable[[sqlite3.Connection, MetadataClient], DerivedManifestWriter] | None = None
     # Called while the publish is still registered: until then, a retry finds its version.
     acknowledge: Callable[[PublishResult], None] = lambda result: None
 
@@ -185,7 +185,9 @@ class _Publish:
         self._cache = cache
         self._untracked_pieces = PieceTable(database)
         self._editor = ManifestEditor(database, files, options.derivation) if options.derivation else None
-        self._derived_writer = options.create_writer(database) if options.create_writer else self._editor
+        self._derived_writer = (
+            options.create_writer(database, pool.metadata) if options.create_writer else self._editor
+        )
         self._manifest = self._derived_writer or ManifestWriter(database)
         self._dataset_name = dataset_name
         self._dataset_path = f"/v1/datasets/{dataset_name}"

@@ -47,7 +47,7 @@ class VersionClient:
 
     async def find_version(self, versions: list[Version], name: str) -> Version:
         """`name` is a number, a tag or a manifest digest."""
-        if name.isdigit() and len(name) < 8:
+        if name.isdigit() and len(name) < 19:
             number = int(name)
         else:
             reference = f"{self._dataset_name}@{name}"

@@ -39,6 +39,7 @@ class Writer(msgspec.Struct, frozen=True, omit_defaults=True):
     user: str
     ended_at: float  # Unix time. 0 if it is unknown.
     has_earlier_runs: bool = False  # It has continued their output directory, so a file may be theirs.
+    is_adopted: bool = False  # The user has accepted the files, which may have been changed after the run.
     task_name: str = ""
     attempt_number: int = 0
     attempt_id: str = ""
@@ -59,7 +60,7 @@ def describe_writer(directory: RunDirectory, user: str) -> Writer:
         command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
     inputs = run.input_versions | (state.input_versions if state else {})
     has_earlier_runs = state is not None and (state.previous_writer_id is not None or not state.writer_run_id)
-    return Writer(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs)
+    return Writer(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs, run.is_adopted)
 
 
 def create_item(key: bytes, value: object) -> Edit:

@@ -11,9 +11,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from pinch.common.config import ClientConfig
 from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
-from pinch.common.transport.client import MetadataClient, connect_cluster, decode_message
+from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import ENTRY_PREFIX, Entry, ManifestBuilder, parse_entry_key
@@ -40,8 +39,6 @@ from pinch.tools.saving.stored_files import StoredFile, iterate_subtrees, load_s
 from pinch.tools.studies.dependencies import TaskInputs, find_stale_tasks
 from pinch.tools.studies.results import (
     RESULT_CONCURRENCY,
-    create_fetcher,
-    describe_pending_results,
     fetch_study,
     load_task_inputs,
     open_pending_results,
@@ -149,11 +146,12 @@ def _create_loss_error(task_name: str, error: ChunkUnavailableError) -> ChunkUna
 
 class StudyWriter(DerivedManifestWriter):
     def __init__(
-        self, config: ClientConfig, plan: CommitPlan, options: CommitOptions, database: sqlite3.Connection
+        self, plan: CommitPlan, options: CommitOptions, database: sqlite3.Connection, metadata: MetadataClient
     ) -> None:
         super().__init__(database)
         self.notices: list[str] = []  # What a partial commit omits or leaves old.
-        self._config, self._plan, self._options = config, plan, options
+        self._plan, self._options, self._metadata = plan, options, metadata
+        self._result_trees = open_pending_results(metadata, plan.study, options.timeout_seconds)
         self._edits: dict[bytes, Entry | None] = {}
         self._items: list[Edit] = []
         self.pending_chunks += plan.missing_chunks
@@ -239,15 +237,12 @@ class StudyWriter(DerivedManifestWriter):
                     "--mixed-inputs"
                 )
             reference = f"{name}@{max(numbers, key=numbers.__getitem__)}"
-            async with connect_cluster(self._config) as metadata:
-                try:
-                    _, reasons = await find_stale_tasks(
-                        metadata, tasks, reference, self._options.timeout_seconds
-                    )
-                except NotFoundError:
-                    raise UsageError(
-                        f"the newest input, {labels[-1]}, is deleted: run its tasks again"
-                    ) from None
+            try:
+                _, reasons = await find_stale_tasks(
+                    self._metadata, tasks, reference, self._options.timeout_seconds
+                )
+            except NotFoundError:
+                raise UsageError(f"the newest input, {labels[-1]}, is deleted: run its tasks again") from None
             if reasons:
                 stale = [f"{task_name} ({reason})" for task_name, reason in sorted(reasons.items())]
                 raise UsageError(
@@ -264,14 +259,10 @@ class StudyWriter(DerivedManifestWriter):
         if reference not in self._plan.locations:
             return await super().load_chunk(reference)
         task_name, path, index = self._plan.locations[reference]
-        study = self._plan.study
-        async with connect_cluster(self._config) as metadata:
-            version = describe_pending_results(study)[task_name]
-            fetcher = create_fetcher(metadata, study, version, self._options.timeout_seconds)
-            try:
-                return bytes(await fetcher.fetch_chunk(reference, path, index))
-            except ChunkUnavailableError as error:
-                raise _create_loss_error(task_name, error) from None
+        try:
+            return bytes(await self._result_trees[task_name].fetcher.fetch_chunk(reference, path, index))
+        except ChunkUnavailableError as error:
+            raise _create_loss_error(task_name, error) from None
 
     def is_inherited(self, path: bytes) -> bool:
         return path not in self._edits

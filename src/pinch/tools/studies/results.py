@@ -32,19 +32,16 @@ def create_fetcher(
     return ChunkFetcher(metadata, Registration(admission, "", timeout_seconds))
 
 
-def describe_pending_results(study: Study) -> dict[str, Version]:
-    """Describe each as a version, by task name. The number 0 in a message thus means a pending result."""
-    return {
+def open_pending_results(
+    metadata: MetadataClient, study: Study, timeout_seconds: float
+) -> dict[str, VersionTree]:
+    """Return each as a tree, by task name. Error messages give it the version number 0."""
+    versions = {
         task.name: Version(study.name, study.dataset_id, 0, result.root, result.size, result.file_count, 0)
         for task in study.tasks
         if (result := task.pending_result)
     }
-
-
-def open_pending_results(
-    metadata: MetadataClient, study: Study, timeout_seconds: float
-) -> dict[str, VersionTree]:
-    if not (versions := describe_pending_results(study)):
+    if not versions:
         return {}
     fetcher = create_fetcher(metadata, study, next(iter(versions.values())), timeout_seconds)
     return {name: VersionTree(fetcher, version) for name, version in versions.items()}

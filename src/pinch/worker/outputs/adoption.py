@@ -39,6 +39,6 @@ def record_adoption(directory: str) -> None:
             "`pinch publish` needs no run"
         )
     try:
-        write_record(directory, record_name, replace(run, exit_status=0))
+        write_record(directory, record_name, replace(run, exit_status=0, is_adopted=True))
     except OSError as error:
         raise UsageError(f"cannot record the results in {directory}: {error}") from None

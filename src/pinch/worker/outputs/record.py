@@ -35,6 +35,7 @@ class RunSummary(msgspec.Struct):
     input_versions: dict[str, str]  # The manifest digest by label.
     command: list[str]
     ended_at: float = 0  # Unix time, if it is known.
+    is_adopted: bool = False  # The files are as `pinch output adopt` has found them.
 
 
 class RecordedFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
