@@ -8,7 +8,7 @@ import pytest
 
 from pinch.model.digest import BLOCK_BYTES, hash_block
 from pinch.worker.agent import disk_copier
-from pinch.worker.agent.disk_copier import READ_THREAD_COUNT, DiskCopier
+from pinch.worker.agent.disk_copier import PREFETCH_THREAD_COUNT, DiskCopier
 from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.ipc.slot_memory import create_slot_memory
 from tests.support.waiting import TIMEOUT_SECONDS
@@ -68,45 +68,35 @@ async def test_jobs_fail_on_a_hung_disk_and_a_late_read_reaches_no_slot(monkeypa
     with monkeypatch.context() as patch:
         patch.setattr(file, "read_views", read_pipe)
         patch.setattr(file, "write_views", lambda views, offset: has_recovered.wait())
-        slots = list(range(READ_THREAD_COUNT + 1))  # The last read stays in the queue.
+        slots = list(range(PREFETCH_THREAD_COUNT + 1))  # The last read stays in the queue.
         reads = [run_job(copier.read_slots, [slot], [0], 3, False) for slot in slots]
         *digests, written_slots = await asyncio.gather(*reads, run_job(copier.write_slots, [12], [1]))
         assert digests == [[b""]] * len(slots) and not written_slots
-        assert await run_job(copier.read_slots, [0], [0], 3, True) == [b""]
+        assert await run_job(copier.read_slots, [0], [0], 3, False) == [b""]
     for slot in slots:
         memory.get_slot_view(slot)[:3] = b"new"
     has_recovered.set()
     os.write(write_end, b"old" * len(slots))
     os.close(write_end)
-    for _ in range(READ_THREAD_COUNT):
+    for _ in range(PREFETCH_THREAD_COUNT):
         assert await asyncio.to_thread(ended_reads.acquire, timeout=TIMEOUT_SECONDS)
     os.close(read_end)
     assert all(memory.get_slot_view(slot)[:3] == b"new" for slot in slots)
 
     monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     async with asyncio.timeout(TIMEOUT_SECONDS):
-        while (digests := await run_job(copier.read_slots, [0], [0], 3, True)) == [b""]:
+        while (digests := await run_job(copier.read_slots, [0], [0], 3, False)) == [b""]:
             await asyncio.sleep(0.01)
     assert digests == [hash_block(b"\x0d" * 3)]
 
 
-async def test_demand_overtakes_queued_reads(monkeypatch, file, memory):
-    monkeypatch.setattr(disk_copier, "READ_THREAD_COUNT", 1)
-    copier, has_started, may_end, offsets = DiskCopier(file, memory), threading.Event(), threading.Event(), []
-
-    def record_read(views, offset, may_wait=True):
-        if may_wait:
-            has_started.set()
-            may_end.wait()
-            offsets.append(offset // BLOCK_BYTES)
-        return may_wait
-
-    file.read_views = record_read
-    copier.read_slots([0], [0], 1, False, len)
-    assert has_started.wait(TIMEOUT_SECONDS)
-    last_read = asyncio.create_task(run_job(copier.read_slots, [1], [1], 1, False))
+async def test_demand_does_not_wait_for_prefetches(file, memory):
+    copier, may_end = DiskCopier(file, memory), threading.Event()
+    file.read_views = lambda views, offset, may_wait=True: may_wait and (not offset or may_end.wait())
+    prefetches = [asyncio.create_task(run_job(copier.read_slots, [slot], [1], 1, False)) for slot in range(8)]
     await asyncio.sleep(0)
-    copier.read_slots([2], [2], 1, True, len)
-    may_end.set()
-    await last_read
-    assert offsets == [0, 2, 1]
+    try:
+        assert await run_job(copier.read_slots, [8], [0], 1, True) == [hash_block(b"\x09")]
+    finally:
+        may_end.set()
+    await asyncio.gather(*prefetches)

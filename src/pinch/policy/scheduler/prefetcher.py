@@ -16,7 +16,7 @@ from pinch.policy.scheduler.plan import Plan
 from pinch.policy.scheduler.tracker import BATCH_BLOCKS, PlanTracker
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
-MAX_LOADING_BLOCKS = 64  # A demand for the disk tier waits behind them.
+MAX_LOADING_BLOCKS = 256  # The disk reads further extents while the agent hashes one.
 LEAD_LATENCY_MULTIPLE = 3
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
 

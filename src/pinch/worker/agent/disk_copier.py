@@ -4,9 +4,9 @@ The disk reads and writes the slots themselves. The event loop never waits for i
 """
 
 import asyncio
+import contextlib
 import functools
 import queue
-from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -15,7 +15,8 @@ from pinch.model.digest import BLOCK_BYTES, hash_block
 from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.ipc.slot_memory import SlotMemory, group_slots
 
-READ_THREAD_COUNT = 4
+DEMAND_THREAD_COUNT = 4
+PREFETCH_THREAD_COUNT = 2  # On a slow disk, a demand waits behind their extents.
 WRITE_THREAD_COUNT = 2
 DISK_TIMEOUT_SECONDS = 10  # A disk that completes no operation for this long has hung.
 CHECK_COUNT = 10  # The timeout counts checks, so that a suspension of the whole job does not expire it.
@@ -35,42 +36,31 @@ class JobQueue:
         self._max_thread_count = max_thread_count
         self._thread_count = 0
         self._loop = asyncio.get_running_loop()
-        self._queued_jobs: deque[Job] = deque()
-        self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._queued_jobs: queue.SimpleQueue[Job] = queue.SimpleQueue()
         self._jobs: set[Job] = set()  # Queued or running, and not abandoned.
         self._idle_check_count = 0
         self._timer: asyncio.TimerHandle | None = None
 
-    def add_job(self, job: Job, is_urgent: bool = False) -> None:
+    def add_job(self, job: Job) -> None:
         if self._idle_check_count >= CHECK_COUNT:
             self._loop.call_soon(job.on_end, False)
             return
         self._jobs.add(job)
-        (self._queued_jobs.appendleft if is_urgent else self._queued_jobs.append)(job)
+        self._queued_jobs.put(job)
         if self._thread_count < min(len(self._jobs), self._max_thread_count):
             self._thread_count += try_start_thread(self._run_jobs)
-        if self._thread_count:
-            self._wakeups.put(None)
-        else:  # The limit on processes allows no thread.
-            self._run_next_job()
+        if not self._thread_count:  # The limit on processes allows none.
+            self._run_job(self._queued_jobs.get())
         if self._timer is None:
             self._timer = self._loop.call_later(DISK_TIMEOUT_SECONDS / CHECK_COUNT, self._check_progress)
 
     def _run_jobs(self) -> None:
         while True:
-            self._wakeups.get()
-            self._run_next_job()
+            self._run_job(self._queued_jobs.get())
 
-    def _run_next_job(self) -> None:
-        if job := self._pop_job():
-            job.use_disk()
-            self._loop.call_soon_threadsafe(self._end_job, job)
-
-    def _pop_job(self) -> Job | None:
-        try:
-            return self._queued_jobs.popleft()
-        except IndexError:
-            return None
+    def _run_job(self, job: Job) -> None:
+        job.use_disk()
+        self._loop.call_soon_threadsafe(self._end_job, job)
 
     def _end_job(self, job: Job) -> None:
         self._idle_check_count = 0
@@ -85,7 +75,10 @@ class JobQueue:
         self._timer = self._loop.call_later(DISK_TIMEOUT_SECONDS / CHECK_COUNT, self._check_progress)
         self._idle_check_count += 1
         if self._idle_check_count >= CHECK_COUNT:
-            queued_jobs = set(iter(self._pop_job, None))
+            queued_jobs = set()
+            with contextlib.suppress(queue.Empty):
+                while True:
+                    queued_jobs.add(self._queued_jobs.get_nowait())
             for job in [job for job in self._jobs if job in queued_jobs or job.may_abandon()]:
                 self._jobs.remove(job)
                 job.on_end(False)
@@ -108,7 +101,8 @@ class DiskCopier:
         self._read_memory: SlotMemory | None = (
             None  # A second mapping, which a hung read can be cut off from.
         )
-        self._reads = JobQueue(READ_THREAD_COUNT)
+        self._demands = JobQueue(DEMAND_THREAD_COUNT)
+        self._prefetches = JobQueue(PREFETCH_THREAD_COUNT)
         self._writes = JobQueue(WRITE_THREAD_COUNT)
 
     def write_slots(
@@ -156,7 +150,7 @@ class DiskCopier:
             on_end(hash_slots(memory, slots, byte_count) if is_readable else [b""] * len(slots))
 
         may_abandon = functools.partial(self._detach_read, memory, slots)
-        self._reads.add_job(Job(read_runs, end_read, may_abandon), is_demand)
+        (self._demands if is_demand else self._prefetches).add_job(Job(read_runs, end_read, may_abandon))
 
     def _detach_read(self, memory: SlotMemory, slots: list[int]) -> bool:
         """Return whether a hung read into `memory` can no longer reach `slots`, which may then be reused.
