@@ -34,7 +34,8 @@ def test_commit_makes_one_version_of_all_results(study, cluster, tmp_path):
     study.run_task("group/nothing", "true")
     assert study.get_status()["counts"] == {"running": 0, "succeeded": 3, "failed": 0, "lost": 0}
     assert study.run_pinch("versions", study.name, status=2)
-    assert study.commit_results("--expect", 3, "-m", "Figure 2") == f"{study.name}@1"
+    result = study.call_command("commit", "--expect", 3, "-m", "Figure 2")
+    assert result.stdout == f"{study.name}@1\n" and "4 added" in result.stderr
     export_version(cluster, study.name, tmp_path / "export")
     tree = read_tree(tmp_path / "export")
     assert {path: content for path, (_, content) in tree.items()} == {

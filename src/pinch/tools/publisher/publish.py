@@ -344,13 +344,15 @@ class _Publish:
         self._editor.derivation = derivation._replace(removed_paths=derivation.removed_paths.union(paths))
         return paths
 
-    async def _compare_with_latest(self, versions: list[Version], root: PageReference) -> Version | None:
+    async def _compare_with_latest(
+        self, versions: list[Version], manifest: ManifestSummary
+    ) -> Version | None:
         """Set _previous_version and _changes. Return the version that this tree already is, if any."""
         self._previous_version = latest = versions[-1] if versions else None
         if latest is None:
-            self._changes = ChangeSummary(self._files.file_count, self._files.size)
+            self._changes = ChangeSummary(manifest.file_count, manifest.size)
             return None
-        self._changes = ChangeSummary()
+        self._changes, root = ChangeSummary(), manifest.root
         for version in reversed(versions):
             if version.number >= self._get_first_number(latest, root) and version.root == root:
                 self._previous_version = version
@@ -510,7 +512,7 @@ class _Publish:
         if epoch is None:
             return None
         self._report_progress("comparing with the latest version", 0, 0)
-        if equal_version := await self._compare_with_latest(versions, manifest.root):
+        if equal_version := await self._compare_with_latest(versions, manifest):
             # The confirmation may have taken long, and no commit will compare the latest version's number.
             return equal_version if versions == await self._versions.fetch_versions() else None
         latest = self._previous_version
