@@ -5,7 +5,7 @@ from collections.abc import Callable, Container, Sequence
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
-from pinch.model.placement import ClusterMap
+from pinch.model.placement import ClusterMap, StorageNode
 from pinch.policy.routing.speeds import NodeSpeeds
 from pinch.policy.routing.tier import CacheTier
 
@@ -64,48 +64,62 @@ class Router(Generic[S]):
         extra_addresses: Sequence[str] = (),
     ) -> Route[S] | None:
         """Prefer the site's cache node, then the fastest way to the first preferred_count replicas."""
-
-        def find_cache(addresses: list[str], accepts_avoided: bool = False) -> S | None:
-            sources = [
-                item for item in map(self._get_source, addresses) if may_use_caches and item not in excluded
-            ]
-            fallback = sources[0] if sources and accepts_avoided else None
-            return next((item for item in sources if not item.is_avoided(now)), fallback)
-
-        addresses = self.tier.choose_site_caches(digest)
-        is_bypassed = is_prefetch and any(
-            self.tier.is_congested(address, self._get_source(address).queued_blocks, now)
-            for address in addresses[:1]
-        )
-        if not is_bypassed and (cache := find_cache(addresses)) is not None:
-            return Route(cache, None, self._random.randrange(2), True, queued_blocks=cache.queued_blocks)
+        has_site = may_use_caches and self.tier.site_addresses
+        if has_site and (cache := self._choose_site_cache(digest, now, is_prefetch, excluded)):
+            return Route(cache, None, self._random.randrange(2), True, "", cache.queued_blocks)
         nodes = cluster_map.get_read_nodes(digest)
-        names = {node.address: node.name for node in nodes} | {item: item for item in extra_addresses}
-        best, best_cost, is_first_slow = None, (True, len(names), 0.0), False
-        for index, (address, name) in enumerate(names.items()):
-            if (source := self._get_source(address)) in excluded:
+        replica_count = len(nodes)
+        for address in extra_addresses:
+            if all(address != node.address for node in nodes):
+                nodes.append(StorageNode(address, address))
+        best, best_cost, is_first_slow = None, (True, len(nodes), 0.0), False
+        for index, node in enumerate(nodes):
+            if (replica := self._get_source(node.address)) in excluded:
                 continue
-            route, is_avoided = Route(source, name), source.is_avoided(now)
-            if index < len(nodes) and not self.tier.prefers_replica(source.is_warm, is_small):
-                addresses = self.tier.choose_storage_caches(cluster_map, nodes[index])
-                # A herd that left its slow caches would overload the replicas with handshakes.
-                needs_cache = not (source.is_warm or self.tier.may_connect_directly)
-                if address not in addresses[:1] and (
-                    cache := find_cache([item for item in addresses if item not in names], needs_cache)
-                ):
-                    route, source = Route(cache, None, index, is_small), cache
-            detour_count = (not source.is_warm) + (route.replica_name is None and not route.is_cached)
-            load = source.queued_blocks + DETOUR_BLOCKS * detour_count + self._random.random()
+            source, is_warm = replica, replica.is_warm
+            if may_use_caches and index < replica_count and not self.tier.prefers_replica(is_warm, is_small):
+                source = self._choose_proxy(cluster_map, node, nodes, now, excluded) or replica
+                is_warm = source.is_warm
+            is_proxy = source is not replica
             slowdown = self.speeds.get_slowdown(source.address, now)
-            load = slowdown * (
-                load + self.speeds.round_trip_blocks + (0 if is_small else MAX_PEER_REQUEST_BLOCKS)
-            )
-            # All readers of a small range ask the same partition, whose cache then has it, unless it is slow.
+            detour_blocks = DETOUR_BLOCKS * ((not is_warm) + (is_proxy and not is_small))
+            own_blocks = self.speeds.round_trip_blocks + (0 if is_small else MAX_PEER_REQUEST_BLOCKS)
+            load = slowdown * (source.queued_blocks + detour_blocks + own_blocks) + self._random.random()
+            # All readers of a small range ask the same partition, whose proxy then has it, unless it is slow.
             is_first_slow |= not index and slowdown > 1
-            is_preferred = index < min(
-                1 if route.is_cached and not is_first_slow else preferred_count, len(nodes)
-            )
-            cost = (is_avoided, 0 if is_preferred else index, load)
+            count = 1 if is_proxy and is_small and not is_first_slow else preferred_count
+            cost = (replica.is_avoided(now), 0 if index < count and index < replica_count else index, load)
             if cost < best_cost:
-                best, best_cost = route._replace(queued_blocks=source.queued_blocks), cost
-        return best
+                best, best_cost = (source, is_proxy, index), cost
+        if best is None:
+            return None
+        source, is_proxy, index = best
+        if is_proxy:
+            return Route(source, None, index, is_small, "", source.queued_blocks)
+        return Route(source, nodes[index].name, None, False, "", source.queued_blocks)
+
+    def _choose_site_cache(
+        self, digest: bytes, now: float, is_prefetch: bool, excluded: Container[S]
+    ) -> S | None:
+        caches = list(map(self._get_source, self.tier.choose_site_caches(digest)))
+        if is_prefetch and self.tier.is_congested(caches[0].address, caches[0].queued_blocks, now):
+            return None
+        return next((cache for cache in caches if not (cache in excluded or cache.is_avoided(now))), None)
+
+    def _choose_proxy(
+        self,
+        cluster_map: ClusterMap,
+        node: StorageNode,
+        nodes: list[StorageNode],
+        now: float,
+        excluded: Container[S],
+    ) -> S | None:
+        """Return None if the replica `node`, which is one of `nodes`, is to be asked directly."""
+        addresses = self.tier.choose_storage_caches(cluster_map, node)
+        if node.address in addresses[:1]:
+            return None
+        other_addresses = (item for item in addresses if all(item != other.address for other in nodes))
+        proxies = [proxy for proxy in map(self._get_source, other_addresses) if proxy not in excluded]
+        # A herd that left its slow proxies would overload the replicas with handshakes.
+        fallback = proxies[0] if proxies and not self.tier.may_connect_directly else None
+        return next((proxy for proxy in proxies if not proxy.is_avoided(now)), fallback)

@@ -11,8 +11,11 @@ CLUSTER_SAMPLE_WEIGHT = 1 / 32
 
 
 class Estimate(NamedTuple):
-    slowdown: float = 1
-    time: float = 0
+    slowdown: float
+    time: float
+
+
+NORMAL = Estimate(1, -math.inf)
 
 
 class NodeSpeeds:
@@ -39,9 +42,11 @@ class NodeSpeeds:
 
     def get_slowdown(self, address: str, now: float) -> float:
         """Return 1 for a normal node."""
+        if self._estimates.get(address, NORMAL).slowdown < MIN_SLOWDOWN:
+            return 1
         slowdown = self._decay_slowdown(address, now)
         return slowdown if slowdown >= MIN_SLOWDOWN else 1
 
     def _decay_slowdown(self, address: str, now: float) -> float:
-        slowdown, time = self._estimates.get(address) or Estimate(time=now)
+        slowdown, time = self._estimates.get(address, NORMAL)
         return max(slowdown * math.exp2((time - now) / HALF_LIFE_SECONDS), 1)
