@@ -168,6 +168,38 @@ def test_distant_worker_uses_proxies_unless_they_are_disabled(cluster, start_rea
     assert count_forwarded_bytes(cluster) > earlier_bytes
 
 
+@pytest.mark.parametrize("process_count", ["0", "2"])
+def test_long_distant_run_moves_its_large_reads_to_the_replicas(
+    cluster, tmp_path, monkeypatch, process_count
+):
+    content = create_random_bytes(96 << 20, int(process_count))
+    label = cluster.publish_files({"data": content}).label
+    code = """
+        import hashlib, pinch
+        digest, file = hashlib.sha256(), pinch.open().open("data")
+        while data := file.read(1 << 20):
+            digest.update(data)
+        print(digest.hexdigest())
+    """
+
+    def measure_forwarded_bytes(start_blocks):
+        command = DISTANT_WORKER_COMMAND.replace(
+            "runpy.run", f"tier.FORWARDED_START_BLOCKS = {start_blocks}\nrunpy.run"
+        )
+        monkeypatch.setattr(runs, "PINCH_COMMAND", [sys.executable, "-c", command])
+        (directory := tmp_path / str(start_blocks)).mkdir()
+        earlier_bytes = count_forwarded_bytes(cluster)
+        options, variables = (
+            ["--max-fetch", "100%", "--no-prefetch"],
+            {"PINCH_FETCH_PROCESSES": process_count},
+        )
+        outcome = runs.Analysis(cluster, label, code, directory, options, variables=variables).finish()
+        assert outcome.stdout.strip() == hashlib.sha256(content).hexdigest()
+        return count_forwarded_bytes(cluster) - earlier_bytes
+
+    assert measure_forwarded_bytes(0) < measure_forwarded_bytes(len(content)) / 2
+
+
 def test_small_reads_of_near_workers_reach_a_replica_once_for_each_cache(cluster, tmp_path, monkeypatch):
     command = DISTANT_WORKER_COMMAND.replace("NEAR_ROUND_TRIP_SECONDS = 0", "NEAR_ROUND_TRIP_SECONDS = 1000")
     monkeypatch.setattr(runs, "PINCH_COMMAND", [sys.executable, "-c", command])
