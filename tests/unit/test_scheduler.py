@@ -18,6 +18,7 @@ from pinch.policy.simulator.baselines import LruSimulation, count_belady_misses,
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
+from pinch.worker.ipc.slot_memory import group_slots
 from tests.support.scheduler import complete_instructions, read_blocks
 
 MIB = 1 << 20
@@ -125,8 +126,10 @@ def check_invariants(scheduler, budget, requests):
     """Each slot has one use, the counts agree with the masks, and only a holder's blocks are pinned."""
     cache = scheduler.cache
     chunks = cache.chunks.values()
-    slots = [slot for chunk in chunks for slot in chunk.memory] + cache.memory.free + cache.memory.retired
-    assert sorted(slots) == list(range(budget.memory_slot_count))
+    slots = [slot for chunk in chunks for slot in chunk.memory] + cache.memory.free
+    assert len(slots) == len(set(slots)) == budget.memory_slot_count - cache.memory.retired_count
+    assert set(slots) <= set(range(budget.memory_slot_count))
+    assert len(cache.memory.free) == cache.memory.free_count
     disk_slots = [slot for chunk in chunks for slot in chunk.disk]
     assert len(disk_slots) == len(set(disk_slots) & set(range(budget.disk_slot_count)))
     assert cache.evictable.block_count == count_blocks(chunk.evictable for chunk in chunks)
@@ -282,3 +285,28 @@ def test_next_ranges_follow_each_stream_in_the_plan():
     assert scheduler.list_next_ranges(0, 5) == ranges[996:1001]
     scheduler.record_read(0, get_block_keys(file.ordinal, 5000 * MIB, 1))
     assert not scheduler.list_next_ranges(0, 5)
+
+
+@pytest.mark.parametrize("total_mib", [128, 256])
+def test_slots_of_concurrent_scans_stay_adjacent(total_mib):
+    """Unaligned reads once scattered the slots until no two were adjacent."""
+    simulation = Simulation(MANIFEST, divide_budget(total_mib * MIB, 128 * MIB), WAN)
+    take_instructions, fetches, generator = simulation.scheduler.take_instructions, [], random.Random(1)
+
+    def record_fetches():
+        instructions = take_instructions()
+        fetches.extend(instruction for instruction in instructions if isinstance(instruction, Fetch))
+        return instructions
+
+    simulation.scheduler.take_instructions = record_fetches
+    simulation.run_readers(
+        [
+            [
+                Read(b"data", (stream << 30) + offset, 900_000, generator.uniform(0.004, 0.02), stream)
+                for offset in range(0, 400 * MIB, 900_000)
+            ]
+            for stream in range(4)
+        ]
+    )
+    slot_lists = [fetch.slots for fetch in fetches[-200:]]
+    assert sum(map(len, slot_lists)) > 8 * sum(len(group_slots(slots)) for slots in slot_lists)

@@ -9,6 +9,7 @@ from pinch.policy.scheduler.eviction import FREQUENT, PREDICTED, RECENT, Evictio
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
 from pinch.policy.scheduler.masks import (
     CHUNK_SHIFT,
+    FRAME_BLOCKS,
     BlockQueue,
     get_first_index,
     get_keys,
@@ -20,6 +21,7 @@ from pinch.policy.scheduler.memory_slots import MemorySlots, RefetchMeter
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
 SPILL_BATCH_BLOCKS = 64
+SLACK_DIVISOR = 32
 RETAINED_NEXT_USE = 1 << 62  # After every use that a plan predicts.
 DEMAND, PREFETCH, DEMAND_LOAD, PRELOAD, SPILL = range(5)
 ABSENT_CHUNK = ChunkState(-1)
@@ -68,7 +70,7 @@ class Cache:
 
     @property
     def available_count(self) -> int:
-        return len(self.memory.free) + self.evictable.block_count - self.memory.excess_count
+        return self.memory.free_count + self.evictable.block_count - self.memory.excess_count
 
     @property
     def in_flight_count(self) -> int:
@@ -76,7 +78,7 @@ class Cache:
 
     @property
     def memory_block_count(self) -> int:
-        return self.memory.max_count - len(self.memory.free) - len(self.memory.retired)
+        return self.memory.max_count - self.memory.free_count - self.memory.retired_count
 
     @property
     def disk_block_count(self) -> int:
@@ -154,7 +156,7 @@ class Cache:
         # While blocks return from disk, a dropped one would probably be fetched again.
         is_disk_reused = self._fetch_count_since_load < self.memory.slot_count
         must_wait = is_ahead or is_load or is_disk_reused or not self.spilling_count
-        return len(self.memory.free) if self.free_target and must_wait else self.available_count
+        return self.memory.free_count if self.free_target and must_wait else self.available_count
 
     def pin_blocks(self, chunk_id: int, mask: int) -> ChunkState:
         if (chunk := self.chunks.get(chunk_id)) is None:
@@ -184,7 +186,9 @@ class Cache:
             for source, count in chunk.remove_unread(unread):
                 source.used_blocks += count
             self._waste_limit.record_use(chunk.id, unread)
-        if (mask := mask ^ unread) and chunk.id not in self.retained_chunk_ids:
+        if unread or absent:  # A block that two adjacent reads share is not used twice.
+            mask &= missing | mask << 1 & mask >> 1
+        if (mask := mask & ~unread) and chunk.id not in self.retained_chunk_ids:
             if missing:
                 ghosts = self.evictable.record_miss(chunk.id, missing)
                 mask &= ~absent | ghosts | self._disk_evictable.record_miss(chunk.id, missing)
@@ -252,7 +256,7 @@ class Cache:
     def spill_victims(self, is_future_known: Callable[[], bool]) -> None:
         """Evict ahead of need, moving the victims that may be read again to disk."""
         self.peak_slot_count = max(self.peak_slot_count, self.memory_block_count + self._disk.used_count)
-        count = self.free_target - len(self.memory.free) - self.spilling_count
+        count = self.free_target - self.memory.free_count - self.spilling_count
         # A buffered disk tier serves hits too, so while it has room, only pinned blocks stay in memory.
         early_count = min(self.evictable.block_count, len(self._disk)) * self._budget.is_disk_buffered
         if max(count, early_count) < max(min(self.free_target // 4, SPILL_BATCH_BLOCKS), 1):
@@ -315,8 +319,13 @@ class Cache:
         return instructions
 
     def _start_transfer(self, kind: int, chunk: ChunkState, mask: int) -> None:
-        self._drop_victims(count := mask.bit_count())
-        chunk.memory.add_slots(mask, self.memory.allocate(count))
+        memory, count = self.memory, mask.bit_count()
+        if count >= FRAME_BLOCKS and not self.free_target:
+            count += memory.slot_count // SLACK_DIVISOR  # Adjacent slots are free only among many free ones.
+        if memory.free_count < count:
+            self._drop_victims(count)
+        for run in iterate_runs(mask):
+            chunk.memory.add_slots(run, memory.allocate(run.bit_count()))
         chunk.in_flight |= mask
         self._add_transfer(kind, chunk, mask)
 
@@ -324,7 +333,7 @@ class Cache:
         self._new_transfers[kind, chunk] = self._new_transfers.get((kind, chunk), 0) | mask
 
     def _drop_victims(self, free_count: int) -> None:
-        while (count := free_count - len(self.memory.free)) > 0 and self.evictable.block_count:
+        while (count := free_count - self.memory.free_count) > 0 and self.evictable.block_count:
             victim = self.evictable.get_victim()
             self._drop_blocks(self.chunks[victim.chunk_id], self.evictable.evict_blocks(victim, count))
 
@@ -342,7 +351,8 @@ class Cache:
 
     def _start_spill(self, chunk: ChunkState, mask: int) -> None:
         if count := mask.bit_count():
-            chunk.disk.add_slots(mask, self._disk.allocate(count))
+            for run in iterate_runs(mask):
+                chunk.disk.add_slots(run, self._disk.allocate(run.bit_count()))
             chunk.spilling |= mask
             self.spilling_count += count
             self._add_transfer(SPILL, chunk, mask)

@@ -23,13 +23,10 @@ class SlotMap(list[int]):
         indexes = (index for index in range(self.mask.bit_length()) if self.mask >> index & 1)
         return sum(1 << index for index, slot in zip(indexes, self, strict=True) if slot >= min_slot)
 
-    def add_slots(self, mask: int, slots: list[int]) -> None:
-        self.mask |= mask
-        offset = 0
-        for run in iterate_runs(mask):
-            start, count = (self.mask & (run & -run) - 1).bit_count(), run.bit_count()
-            self[start:start] = slots[offset : offset + count]
-            offset += count
+    def add_slots(self, run: int, slots: list[int]) -> None:
+        start = (self.mask & (run & -run) - 1).bit_count()
+        self[start:start] = slots
+        self.mask |= run
 
     def pop_slots(self, mask: int) -> list[int]:
         slots: list[int] = []

@@ -5,13 +5,15 @@ import itertools
 from array import array
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from typing import cast
 
-from pinch.model.access import Extent, get_block_keys
+from pinch.model.access import BLOCK_INDEX_BITS, Extent
+from pinch.model.digest import BLOCK_SHIFT
+from pinch.model.manifest import File
 from pinch.policy.scheduler.masks import (
     BLOCK_MASK,
     CHUNK_SHIFT,
     Blocks,
-    RecentBlocks,
     get_first_index,
     get_keys,
     iterate_runs,
@@ -20,6 +22,7 @@ from pinch.policy.scheduler.masks import (
 MAX_EMPTY_EXTENT_COUNT = 256
 MAX_RETIRED_ENTRY_COUNT = 256
 RANGES_PER_OBJECT = 6  # They take as much memory as one entry.
+END = cast(Extent, ())
 
 ByteRange = tuple[int, int, int]  # file ID, offset, length
 RetiredBlocks = tuple[int, int, int]  # chunk ID, mask, mask of those that were pinned
@@ -32,6 +35,7 @@ class Entry:
     chunk_id: int
     origin: int
     first_index: int
+    stop_index: int
     pending: int  # The blocks that are not retired.
     pinned: int = 0  # A subset of `pending`.
 
@@ -52,7 +56,7 @@ class EntrySequence:
         self._unbuffered_keys = range(0)
         self._ranges = array("q")  # The three fields of each extent that was read from `extents`.
         self._range_positions = array("q")  # The value of `end` before each.
-        self._recent = RecentBlocks(recent_count)
+        self._recent_count = recent_count
         self._reach = 0  # The farthest position that was pinned or read.
 
     @property
@@ -60,31 +64,35 @@ class EntrySequence:
         """The entries and lists of entries, which determine the sequence's memory."""
         return len(self._entries) + len(self.chunk_entries) + len(self._range_positions) // RANGES_PER_OBJECT
 
-    def extend(self, end: int, max_entry_count: int) -> list[Blocks]:
-        """Buffer the entries that start before position `end`, and return their blocks."""
+    @property
+    def ahead_count(self) -> int:
+        """The entries beyond the prefetch window."""
+        return len(self._entries) - max(self._frontier_index, self._head_index)
+
+    def extend(self, end: int, max_entry_count: int) -> list[Entry]:
+        """Buffer the extents that start before position `end`, and return the entries that have grown."""
         if (count := bisect.bisect(self._range_positions, self.head) - MAX_RETIRED_ENTRY_COUNT) > 0:
             del self._range_positions[:count], self._ranges[: 3 * count]
-        added: list[Blocks] = []
-        recent, empty_count = self._recent, 0
-        start, stop = self._unbuffered_keys.start, self._unbuffered_keys.stop
+        added: list[Entry] = []
+        start, stop, empty_count = self._unbuffered_keys.start, self._unbuffered_keys.stop, 0
         while self.end < end and len(added) < max_entry_count:
             if start >= stop:
                 # Extents may add no entry, so their number is bounded too.
-                empty_count += 1
-                if empty_count > MAX_EMPTY_EXTENT_COUNT or (keys := self._read_extent()) is None:
+                if empty_count > MAX_EMPTY_EXTENT_COUNT or (extent := next(self._extents, END)) is None:
                     break
-                start, stop = keys.start, keys.stop
-                if start >= stop:
-                    continue
-            chunk_id, count = start >> CHUNK_SHIFT, min((start | BLOCK_MASK) + 1, stop) - start
-            mask = (1 << count) - 1 << (start & BLOCK_MASK) & ~recent.masks.get(chunk_id, 0)
-            start += count
-            if mask:
+                if extent is END:
+                    self.is_exhausted = True
+                    break
+                start, stop = self._record_range(*extent)
+                empty_count += 1
+                continue
+            part_stop = (start | BLOCK_MASK) + 1
+            if part_stop > stop:
+                part_stop = stop
+            if self._append_blocks(start >> CHUNK_SHIFT, start & BLOCK_MASK, part_stop - start):
+                added.append(self._entries[-1])
                 empty_count = 0
-                recent.add_blocks(chunk_id, mask)
-                added.append((chunk_id, mask))
-                for run in (mask,) if mask.bit_count() == count else iterate_runs(mask):
-                    self._append_run(chunk_id, run)
+            start = part_stop
         self._unbuffered_keys = range(start, stop)
         return added
 
@@ -105,7 +113,7 @@ class EntrySequence:
         positions = []
         for entry in self.chunk_entries.get(chunk_id, ()):
             if common := entry.pending & mask:
-                positions.append((entry.origin + get_first_index(common), common))
+                positions.append((entry.origin + (common & -common).bit_length() - 1, common))
                 if not (mask := mask ^ common):
                     break
         return positions
@@ -181,11 +189,13 @@ class EntrySequence:
             matches = []
             for entry in self.chunk_entries.get(chunk_id, ()):
                 if common := entry.pending & mask:
-                    position = entry.origin + get_first_index(common)
+                    position = entry.origin + (common & -common).bit_length() - 1
                     if position >= self._reach + slack:
                         break
-                    self._reach = max(self._reach, entry.origin + common.bit_length() - 1)
-                    first_position = min(first_position, position)
+                    if (last_position := entry.origin + common.bit_length() - 1) > self._reach:
+                        self._reach = last_position
+                    if position < first_position:
+                        first_position = position
                     matches.append((entry, common))
                     if not (mask := mask ^ common):
                         break
@@ -199,9 +209,9 @@ class EntrySequence:
         head = self.end
         while index < len(entries):
             entry = entries[index]
-            count = min(position - entry.origin, BLOCK_MASK + 1)
-            if count > 0 and (passed := entry.pending & (1 << count) - 1):
-                retired.append(self._retire_blocks(entry, passed))
+            if entry.pending and (count := position - entry.origin) > entry.first_index:
+                passed = entry.pending if count > BLOCK_MASK else entry.pending & (1 << count) - 1
+                retired += [self._retire_blocks(entry, passed)] if passed else []
             if entry.pending:
                 head = entry.origin + get_first_index(entry.pending)
                 break
@@ -212,37 +222,41 @@ class EntrySequence:
         self.head, self._head_index = head, index
         return retired
 
-    def _read_extent(self) -> range | None:
-        try:
-            extent = next(self._extents)
-        except StopIteration:
-            self.is_exhausted = True
-            return None
-        if extent is None:
-            return None
-        file, offset, length = extent
-        start, stop = max(offset, 0), min(offset + length, file.entry.size)
-        if start >= stop or file.is_inline:
-            return range(0)
-        byte_range = self._file_id_base + file.ordinal, start, stop - start
-        self._ranges.extend(byte_range)
+    def _record_range(self, file: File, offset: int, length: int) -> tuple[int, int]:
+        """Return the first key of the extent's part within the file, and the key after its last."""
+        stop = offset + length
+        if offset < 0 or stop > file.entry.size:
+            offset, stop = max(offset, 0), min(stop, file.entry.size)
+        if offset >= stop or file.is_inline:
+            return 0, 0
+        file_id = self._file_id_base + file.ordinal
+        self._ranges.extend((file_id, offset, stop - offset))
         self._range_positions.append(self.end)
-        return get_block_keys(*byte_range)
+        base = file_id << BLOCK_INDEX_BITS
+        return base + (offset >> BLOCK_SHIFT), base + (stop - 1 >> BLOCK_SHIFT) + 1
 
-    def _append_run(self, chunk_id: int, run: int) -> None:
-        count = run.bit_count()
-        first_index = run.bit_length() - count
-        origin = self.end - first_index
-        self.end += count
-        entries = self.chunk_entries.get(chunk_id)
-        if entries is None:
-            entries = self.chunk_entries[chunk_id] = []
-        elif (last := entries[-1]).origin == origin and last is self._entries[-1]:
-            last.pending |= run
-            self._frontier_index = min(self._frontier_index, len(self._entries) - 1)
-            return
-        entries.append(entry := Entry(chunk_id, origin, first_index, run))
-        self._entries.append(entry)
+    def _append_blocks(self, chunk_id: int, first_index: int, count: int) -> bool:
+        """Append the blocks that are not among the last entries, as reading those again is no new use."""
+        mask = (1 << count) - 1 << first_index
+        if (entries := self.chunk_entries.get(chunk_id)) is None:
+            self.chunk_entries[chunk_id] = entries = []
+        first_position = self.end - self._recent_count
+        for entry in reversed(entries):
+            if (index := first_position - entry.origin) >= entry.stop_index:
+                break
+            mask &= ~((1 << entry.stop_index) - (1 << max(index, entry.first_index)))
+        for run in (mask,) if mask.bit_count() == count else iterate_runs(mask):
+            stop_index = run.bit_length()
+            first_index = stop_index - run.bit_count()
+            origin = self.end - first_index
+            self.end = origin + stop_index
+            if entries and (last := entries[-1]).origin == origin and last is self._entries[-1]:
+                last.pending, last.stop_index = last.pending | run, stop_index
+                self._frontier_index = min(self._frontier_index, len(self._entries) - 1)
+            else:
+                entries.append(entry := Entry(chunk_id, origin, first_index, stop_index, run))
+                self._entries.append(entry)
+        return mask > 0
 
     def _retire_blocks(self, entry: Entry, mask: int) -> RetiredBlocks:
         pinned = entry.pinned & mask

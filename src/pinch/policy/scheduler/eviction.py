@@ -4,11 +4,13 @@ import heapq
 from collections import OrderedDict
 from dataclasses import dataclass
 
-from pinch.policy.scheduler.masks import BlockQueue, take_blocks
+from pinch.policy.scheduler.masks import BlockQueue, get_frame_mask, take_blocks
 
 SERIAL_BITS = 48
 SERIAL_MASK = (1 << SERIAL_BITS) - 1
 MAX_MERGE_DISTANCE_BLOCKS = 256
+CONTINUATION_DISTANCE_MULTIPLE = 4  # The blocks of a scan stay together while other threads read theirs.
+MIN_FRAMED_CAPACITY = 512  # A tier of this size evicts a little more than it must to free whole frames.
 RECENT, FREQUENT, PREDICTED = range(3)
 
 
@@ -56,7 +58,9 @@ class EvictionQueue:
         groups = self._chunk_groups.setdefault(chunk_id, [])
         if groups and (last := groups[-1]).kind == kind:
             distance = serial - last.serial if next_use is None else abs(next_use - (last.next_use or 0))
-            if distance < self._merge_distance:
+            if distance < self._merge_distance * (
+                CONTINUATION_DISTANCE_MULTIPLE if last.mask << 1 & mask else 1
+            ):
                 last.mask |= mask
                 return
         group = self._groups[kind][serial] = Group(chunk_id, mask, kind, next_use, serial)
@@ -91,6 +95,8 @@ class EvictionQueue:
     def evict_blocks(self, victim: Group, max_count: int) -> int:
         """Remove blocks of the result of `get_victim`, and return their mask."""
         mask = take_blocks(victim.mask, max_count)
+        if mask != victim.mask and self._capacity >= MIN_FRAMED_CAPACITY:
+            mask = victim.mask & get_frame_mask(mask)
         if victim.kind != PREDICTED:
             self._ghosts[victim.kind].add_blocks(victim.chunk_id, mask)
             self._ghosts[victim.kind].truncate(self._capacity // 2)

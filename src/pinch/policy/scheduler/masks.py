@@ -11,6 +11,7 @@ from pinch.model.digest import BLOCKS_PER_CHUNK
 BLOCK_MASK = BLOCKS_PER_CHUNK - 1
 CHUNK_SHIFT = BLOCK_MASK.bit_length()
 ALL_BLOCKS = (1 << BLOCKS_PER_CHUNK) - 1
+FRAME_BLOCKS = 16  # Long extents start and end at multiples of it, so that their slots stay adjacent.
 
 Blocks = tuple[int, int]  # chunk ID, mask
 
@@ -57,6 +58,11 @@ def take_blocks(mask: int, count: int) -> int:
         taken |= run & ((run & -run) << count) - 1
         count -= run.bit_count()
     return taken
+
+
+def get_frame_mask(mask: int) -> int:
+    """Return the blocks up to the end of the frame that has the last block of `mask`."""
+    return (1 << -(-mask.bit_length() // FRAME_BLOCKS) * FRAME_BLOCKS) - 1
 
 
 class BlockQueue:

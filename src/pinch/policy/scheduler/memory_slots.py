@@ -1,42 +1,71 @@
 """The free slots of the memory tier, whose size follows the memory that the analysis leaves."""
 
+import itertools
+
 from pinch.policy.scheduler.masks import BlockQueue
 
-MIN_SORTED_COUNT = 4
-SORTED_SLOT_COUNT = 256
+MIN_FITTED_COUNT = 3  # Fewer blocks take the lowest slots, and so fill the gaps.
+USED, FREE, RETIRED = b"\0", b"\1", b"\2"
 
 
 class MemorySlots:
     def __init__(self, max_count: int) -> None:
-        self.max_count = self.slot_count = max_count
-        self.free = list(reversed(range(max_count)))  # The lowest slots are used first.
-        self.retired: list[int] = []
-        self.excess_count = 0  # The slots beyond `slot_count` that are not yet retired.
+        self.max_count = self.slot_count = self.free_count = max_count
+        self.retired_count = 0
+        self._states = bytearray(FREE) * max_count  # The lowest slots are used first.
+
+    @property
+    def excess_count(self) -> int:
+        """The slots beyond `slot_count` that are not yet retired."""
+        return self.max_count - self.slot_count - self.retired_count
+
+    @property
+    def free(self) -> list[int]:
+        return list(itertools.compress(range(self.max_count), map(FREE[0].__eq__, self._states)))
 
     def allocate(self, count: int) -> list[int]:
-        """Return ascending slots. Sorting the last free ones joins the runs that were released separately."""
-        free = self.free
-        if count >= MIN_SORTED_COUNT:
-            free[-SORTED_SLOT_COUNT:] = sorted(free[-SORTED_SLOT_COUNT:], reverse=True)
-        slots = sorted(free[-count:])
-        del free[-count:]
-        return slots
+        """Return slots in few runs of adjacent ones, since a driver pays for each run."""
+        self.free_count -= count
+        states, size = self._states, count
+        slots: list[int] = []
+        first_slot = states.find(FREE)
+        while size >= MIN_FITTED_COUNT:
+            if (start := states.find(FREE * size, first_slot)) < 0:
+                size = size * 2 // 3
+            else:
+                states[start : start + size] = USED * size
+                slots += range(start, start + size)
+                count -= size
+                size = min(size, count)
+        for _ in range(count):
+            slots.append(first_slot := states.find(FREE, first_slot))
+            states[first_slot] = USED[0]
+        return sorted(slots)
 
     def release(self, slots: list[int]) -> None:
-        self.free += reversed(slots)
+        self.free_count += len(slots)
+        states, start, count = self._states, slots[0], len(slots)
+        if count > MIN_FITTED_COUNT and slots == list(range(start, start + count)):
+            states[start : start + count] = FREE * count
+        else:
+            for slot in slots:
+                states[slot] = FREE[0]
 
     def resize(self, slot_count: int) -> None:
-        self.slot_count, retired_count = slot_count, self.max_count - slot_count
-        self.retired.sort(reverse=True)
-        self.free[:0] = self.retired[retired_count:]
-        del self.retired[retired_count:]
-        self.excess_count = retired_count - len(self.retired)
+        self.slot_count = slot_count
+        if (count := -self.excess_count) > 0:
+            self._states = self._states.replace(RETIRED, FREE, count)
+            self.retired_count -= count
+            self.free_count += count
 
     def retire(self, max_count: int) -> list[int]:
-        slots = self.free[:max_count]
-        del self.free[:max_count]
-        self.retired += slots
-        self.excess_count -= len(slots)
+        """Take the highest free slots out of use."""
+        slots, slot = [], self.max_count
+        for _ in range(min(max_count, self.free_count)):
+            slots.append(slot := self._states.rfind(FREE, 0, slot))
+            self._states[slot] = RETIRED[0]
+        self.retired_count += len(slots)
+        self.free_count -= len(slots)
         return slots
 
 

@@ -11,12 +11,13 @@ from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.policy.scheduler.demands import DemandQueue
 from pinch.policy.scheduler.limit import FetchLimits
 from pinch.policy.scheduler.link import IN_FLIGHT_ROUND_TRIPS, MIN_IN_FLIGHT_BLOCKS, LinkEstimate
-from pinch.policy.scheduler.masks import take_blocks
+from pinch.policy.scheduler.masks import FRAME_BLOCKS, take_blocks
 from pinch.policy.scheduler.plan import Plan
 from pinch.policy.scheduler.tracker import BATCH_BLOCKS, PlanTracker
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
 MAX_LOADING_BLOCKS = 256  # The disk reads further extents while the agent hashes one.
+MIN_FRAMED_WINDOW_BLOCKS = 4 * FRAME_BLOCKS  # A window of this size ends at the end of a frame.
 LEAD_LATENCY_MULTIPLE = 3
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
 
@@ -79,7 +80,7 @@ class Prefetcher:
 
     def _fill_window(self, plan: Plan, link_count: int, block_clock: int) -> bool:
         """Pin and fetch the plan's next entries. Return whether only a match can allow more."""
-        if plan.peek_blocks() is None:
+        if plan.peek_blocks() is None and (plan.is_exhausted or not plan.is_buffered):
             return plan.is_exhausted
         lead_count = plan.lead_count
         # Waiting for a batch lets adjacent blocks share a request.
@@ -97,6 +98,9 @@ class Prefetcher:
         count = self._limit_to_share(plan, min(count, link_count), shared_count, lead_count < required_count)
         if count < min_count:
             return shared_count > 0 and not plan.prediction.is_exhaustive
+        if plan.end - plan.frontier < count:
+            plan.is_buffered = False
+            self._tracker.add_entries(plan, plan.frontier + int(count), int(count))
         self._pin_entries(plan, int(count), lead_count > required_count / 2)
         return False
 
@@ -106,7 +110,7 @@ class Prefetcher:
             return 0
         cache = self._cache
         spare_count = (
-            len(cache.memory.free) + cache.evictable.unpredicted_count - 2 * self._demands.reserve_count
+            cache.memory.free_count + cache.evictable.unpredicted_count - 2 * self._demands.reserve_count
         )
         if spare_count <= 0:
             return 0
@@ -154,6 +158,10 @@ class Prefetcher:
         sufficient_count = max(IN_FLIGHT_ROUND_TRIPS * self.link.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS)
         while count and (blocks := plan.peek_blocks()):
             chunk_id, mask = blocks[0], take_blocks(blocks[1], count)
+            if mask != blocks[1] and plan.lead_count + count >= MIN_FRAMED_WINDOW_BLOCKS:
+                mask &= (1 << mask.bit_length() // FRAME_BLOCKS * FRAME_BLOCKS) - 1
+                if not mask:
+                    return
             chunk, first_bit = cache.get_chunk(chunk_id), mask & -mask
             if first_bit & chunk.memory.mask:
                 cache.pin_blocks(chunk_id, mask := get_prefix(mask, chunk.memory.mask))

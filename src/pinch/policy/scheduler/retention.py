@@ -46,7 +46,7 @@ class RetentionQueue:
             prefetcher.available_count,
         )
         if cache.free_target:
-            count = min(count, len(cache.memory.free) - BATCH_BLOCKS // 2)
+            count = min(count, cache.memory.free_count - BATCH_BLOCKS // 2)
         if count < min(BATCH_BLOCKS, next(iter(queue.values()))[0].bit_count()):
             return
         while queue and count:

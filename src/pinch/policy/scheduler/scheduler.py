@@ -145,7 +145,10 @@ class Scheduler:
 
     def is_awaited(self, keys: range) -> bool:
         """Whether a request waits for any of `keys`."""
-        return any(self._demands.get_awaited_mask(chunk_id) & mask for chunk_id, mask in split_keys(keys))
+        demands = self._demands
+        return bool(demands.requests) and any(
+            demands.get_awaited_mask(chunk_id) & mask for chunk_id, mask in split_keys(keys)
+        )
 
     def record_transfer(self, block_count: int, start_time: float, now: float) -> None:
         self.link.record_transfer(block_count, start_time, now, self.cache.fetching_count)

@@ -18,6 +18,8 @@ PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
 UNPROVEN_PLAN_BLOCKS = 64
 BATCH_BLOCKS = 16
+MIN_ENTRY_COUNT = 8
+ENTRIES_PER_CONFIRMED_BLOCK = 16
 MAX_EXTENSION_ENTRY_COUNT = 256
 MAX_UPDATE_CHUNK_COUNT = 64
 REORDER_COUNT_PER_STREAM = 6
@@ -175,7 +177,7 @@ class PlanTracker:
             expired += plan.skip_cached_entries(get_uncached_mask, MATCH_SLACK_BLOCKS) if skips_hits else []
             cached_balance = max(cached_balance, 0)
         self._release_entries(plan, confirmed + expired)
-        if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
+        if plan.end - plan.head < MATCH_SLACK_BLOCKS and not plan.is_exhausted:
             self.extend_plan(plan)
         return used_count, wasted_count, cached_balance
 
@@ -194,16 +196,28 @@ class PlanTracker:
         elif plan.prediction.is_exhaustive:
             if plan.object_count * self._exhaustive_count < self._max_object_count:
                 # A plan that continues another may be replaced as soon, so its own progress pays for it.
-                paid_count = min(16 * plan.confirmed_count, self.cache.capacity + 16 * plan.head)
+                multiple = ENTRIES_PER_CONFIRMED_BLOCK // max(len(self._guides), 1)
+                paid_count = min(multiple * plan.confirmed_count, self.cache.capacity + multiple * plan.head)
                 # Reuse beyond 8 times the capacity saves too little to plan for.
                 length = max(length, min(paid_count, 8 * self.cache.capacity))
         elif len(self.plans) > MAX_PLAN_COUNT:
             length = min(length, max(plan.frontier - plan.head, 0) + MATCH_SLACK_BLOCKS)
-        if plan.head + length - plan.end >= BATCH_BLOCKS:
-            added = plan.extend(plan.head + length, MAX_EXTENSION_ENTRY_COUNT)
-            for chunk_id, mask in added if plan.guides_eviction else ():
-                self.mark_outdated(chunk_id, mask & ~self.cache.get_chunk(chunk_id).planned)
-        return plan.is_exhausted or plan.head + length - plan.end < BATCH_BLOCKS
+        # Most plans end after few matches, so a young one buffers only its window and a few entries more.
+        entry_count = plan.prediction.min_reorder_count + REORDER_COUNT_PER_STREAM * self.stream_count
+        entry_count += MIN_ENTRY_COUNT + ENTRIES_PER_CONFIRMED_BLOCK * plan.confirmed_count - plan.ahead_count
+        # Extending in batches is cheaper, and a long buffer loses little by it.
+        if plan.head + length - plan.end < max(BATCH_BLOCKS, length // 16) or entry_count <= 0:
+            return True
+        added_count = self.add_entries(plan, plan.head + length, min(entry_count, MAX_EXTENSION_ENTRY_COUNT))
+        return plan.is_exhausted or added_count >= entry_count or plan.end >= plan.head + length
+
+    def add_entries(self, plan: Plan, end: int, max_count: int) -> int:
+        """Buffer up to `max_count` entries before position `end`, and return their count."""
+        entries, chunks = plan.extend(end, max_count), self.cache.chunks
+        for entry in entries if plan.guides_eviction else ():
+            if (chunk := chunks.get(entry.chunk_id)) and (mask := entry.pending & ~chunk.planned):
+                self.mark_outdated(chunk.id, mask)
+        return len(entries)
 
     def set_eviction_guide(self, plan: Plan, guides_eviction: bool) -> None:
         if plan.guides_eviction != guides_eviction:
