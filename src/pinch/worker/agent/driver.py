@@ -20,10 +20,9 @@ from pinch.worker.ipc.messages import MissingChunk
 if TYPE_CHECKING:
     from pinch.worker.shared_agent.cache import SharedCache
 
-# A fetch is cut into transfers of at most these sizes, so that both replicas of a chunk share it.
-DEMAND_TRANSFER_BLOCKS = 8
-MIN_SPLIT_BLOCKS = 3  # A smaller demand gains less from a second node than the request costs.
-PREFETCH_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
+# Caches and peers serve no larger request, and one would save under 3% (journal/byte-path.md).
+MAX_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
+MIN_SPLIT_BLOCKS = 3  # A smaller demand gains less from a second replica than the request costs.
 
 
 def locate_block(session: Session, key: int) -> tuple[File, int, ChunkReference]:
@@ -66,9 +65,10 @@ class BlockReceiver:
         return self._slots[indexes.start - self.indexes.start : indexes.stop - self.indexes.start]
 
     def start_transfers(self, indexes: range) -> None:
-        max_blocks = DEMAND_TRANSFER_BLOCKS if self._is_demand else PREFETCH_TRANSFER_BLOCKS
-        min_count = 2 if self._is_demand and len(indexes) >= MIN_SPLIT_BLOCKS else 1
-        block_count = -(-len(indexes) // max(-(-len(indexes) // max_blocks), min_count))
+        transfer_count = -(-len(indexes) // MAX_TRANSFER_BLOCKS)
+        if self._is_demand and len(indexes) >= MIN_SPLIT_BLOCKS:
+            transfer_count += transfer_count % 2  # Each replica sends half.
+        block_count = -(-len(indexes) // transfer_count)
         for start in range(0, len(indexes), block_count):
             part = indexes[start : start + block_count]
             self._driver.services.fetcher.start_transfer(

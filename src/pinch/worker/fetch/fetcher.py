@@ -30,7 +30,7 @@ from pinch.policy.routing.hedging import HedgePolicy
 from pinch.policy.routing.router import COLD_CONNECTION_BLOCKS, Route, Router
 from pinch.worker.fetch.direct_connections import DirectConnector
 from pinch.worker.fetch.pool import ProcessPool
-from pinch.worker.fetch.response import PROGRESS_BLOCKS, Destination, Outcome
+from pinch.worker.fetch.response import Destination, Outcome
 from pinch.worker.fetch.sharing import Sharing
 from pinch.worker.fetch.tier_settings import create_tier, read_site
 from pinch.worker.fetch.transfer import Attempt, Transfer
@@ -165,20 +165,20 @@ class Fetcher:
             transfer.destination.send_request(route.source, request, token, headers, on_outcome)
 
     def _create_destination(self, transfer: Transfer, source: Source) -> "Destination | RemoteDestination":
-        indexes, on_progress = transfer.missing_indexes, functools.partial(self._record_progress, transfer)
+        indexes = transfer.missing_indexes
         if transfer.slots and self._processes and (process := self._processes.choose_process(source)):
-            return process.create_destination(transfer.chunk, transfer.slots[-len(indexes) :], on_progress)
+            return process.create_destination(transfer.chunk, transfer.slots[-len(indexes) :])
+        on_progress = functools.partial(self._record_progress, transfer)
         return Destination(transfer.chunk, indexes, transfer.receiver.get_views(indexes), on_progress)
 
     def _record_progress(self, transfer: Transfer, verified_stop: int, block_table: bytes) -> None:
-        """Complete a part of a response if it is large, or is the last that a reader waits for."""
+        """Complete a part of a response if it has the last block that a reader waits for."""
         self.progress_time = time.monotonic()
-        missing_indexes, is_awaited = transfer.missing_indexes, transfer.receiver.is_awaited
-        indexes = range(missing_indexes.start, verified_stop)
-        if (missing_indexes and indexes) and (
-            len(indexes) >= PROGRESS_BLOCKS
-            or (is_awaited(indexes) and not is_awaited(range(verified_stop, verified_stop + 1)))
-        ):
+        indexes, is_awaited = (
+            range(transfer.missing_indexes.start, verified_stop),
+            transfer.receiver.is_awaited,
+        )
+        if indexes and is_awaited(indexes) and not is_awaited(range(verified_stop, verified_stop + 1)):
             self._complete_blocks(transfer, verified_stop, block_table)
 
     def _complete_blocks(self, transfer: Transfer, verified_stop: int, block_table: bytes) -> None:

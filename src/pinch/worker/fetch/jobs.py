@@ -67,13 +67,6 @@ class Done(Message):
     padding_bytes: int = 0
 
 
-class Progress(Message):
-    """No job's result: its number is that of the destination whose blocks are verified so far."""
-
-    verified_stop: int
-    block_table: bytes
-
-
 class Status(Message):
     cpu_seconds: float
     # For each connection that owes a response: address, fingerprint, silent seconds and last_data_time.
@@ -81,7 +74,7 @@ class Status(Message):
 
 
 Job = Setup | RangeJob | Cancel | Connect | Disconnect | Poll
-Result = Done | Outcome | Progress | Status
+Result = Done | Outcome | Status
 
 
 class MessageStream:

@@ -24,7 +24,7 @@ from pinch.common.transport.sources import SourcePool
 from pinch.common.transport.tls import create_client_context
 from pinch.worker.fetch import jobs
 from pinch.worker.fetch.padding import prepare_connection
-from pinch.worker.fetch.response import PROGRESS_BLOCKS, Destination
+from pinch.worker.fetch.response import Destination
 from pinch.worker.ipc.slot_memory import SlotMemory
 
 Reply = Callable[[jobs.Result], None]
@@ -64,23 +64,14 @@ class JobRunner:
 
     def _request_range(self, job: jobs.RangeJob, reply: Reply) -> None:
         if job.destination_id not in self._destinations:
-            self._destinations[job.destination_id] = self._create_destination(job)
+            self._memory.prepare_slots(job.slots)
+            indexes = range(job.request.first_block, job.request.first_block + len(job.slots))
+            self._destinations[job.destination_id] = Destination(
+                job.chunk, indexes, self._memory.get_views(job.slots)
+            )
         connection = self._sources.get_connection(self._sources.get_source(job.address, job.fingerprint))
         destination = self._destinations[job.destination_id]
         destination.send_request(connection, job.request, job.token, job.headers, reply)
-
-    def _create_destination(self, job: jobs.RangeJob) -> Destination:
-        reported_stop = job.request.first_block
-
-        def report_progress(verified_stop: int, block_table: bytes) -> None:
-            nonlocal reported_stop
-            if verified_stop - reported_stop >= PROGRESS_BLOCKS:
-                reported_stop = verified_stop
-                self._stream.send(job.destination_id, jobs.Progress(verified_stop, block_table))
-
-        self._memory.prepare_slots(job.slots)
-        indexes = range(reported_stop, reported_stop + len(job.slots))
-        return Destination(job.chunk, indexes, self._memory.get_views(job.slots), report_progress)
 
     async def _connect(self, job: jobs.Connect) -> jobs.Done:
         connection = self._sources.get_connection(self._sources.get_source(job.address, job.fingerprint))

@@ -35,10 +35,9 @@ class FetchProcess:
         self.cpu_seconds = 0.0
         self.silences: list[tuple[str, bytes, float, float]] = []
         self.unanswered_poll_count = 0
-        self._ended_destination_ids: list[int] = []
+        self.ended_destination_ids: list[int] = []
         self._on_exit = on_exit
         self._callbacks: dict[int, Callable[[Any], None]] = {}
-        self._progress_callbacks: dict[int, Callable[[int, bytes], None]] = {}  # By destination.
         self._loop = asyncio.get_running_loop()
         self.exit_future: asyncio.Future[None] = self._loop.create_future()
         import_path = [entry for entry in sys.path if entry not in ("", os.getcwd())]
@@ -65,22 +64,14 @@ class FetchProcess:
         self._callbacks[job_id] = on_result
         self._stream.send(job_id, job, is_urgent)
 
-    def create_destination(
-        self, chunk: ChunkReference, slots: list[int], on_progress: Callable[[int, bytes], None]
-    ) -> "RemoteDestination":
-        destination_id = next(_identifiers)
-        self._progress_callbacks[destination_id] = on_progress
-        return RemoteDestination(self, destination_id, chunk, slots)
-
-    def close_destination(self, destination_id: int) -> None:
-        del self._progress_callbacks[destination_id]
-        self._ended_destination_ids.append(destination_id)
+    def create_destination(self, chunk: ChunkReference, slots: list[int]) -> "RemoteDestination":
+        return RemoteDestination(self, chunk, slots)
 
     def poll_status(self) -> None:
-        if self.job_count or self._ended_destination_ids:
+        if self.job_count or self.ended_destination_ids:
             self.unanswered_poll_count += 1
             if self.unanswered_poll_count == 1 and self.is_ready:
-                poll, self._ended_destination_ids = jobs.Poll(self._ended_destination_ids), []
+                poll, self.ended_destination_ids = jobs.Poll(self.ended_destination_ids), []
                 self.submit_job(poll, self._record_status)
 
     def close_connection(self, address: str, fingerprint: bytes, reason: str) -> None:
@@ -98,10 +89,7 @@ class FetchProcess:
             self.unanswered_poll_count = 0
 
     def _deliver_result(self, job_id: int, result: jobs.Result) -> None:
-        if isinstance(result, jobs.Progress):
-            self._progress_callbacks[job_id](result.verified_stop, result.block_table)
-        else:
-            self._callbacks.pop(job_id)(result)
+        self._callbacks.pop(job_id)(result)
 
     def _start_reaping(self) -> None:
         self.is_ready = False
@@ -125,13 +113,11 @@ class FetchProcess:
 class RemoteDestination:
     """A `Destination` in a fetch process, which is the only writer of `slots` until `close` or `cancel`."""
 
-    def __init__(
-        self, process: FetchProcess, destination_id: int, chunk: ChunkReference, slots: list[int]
-    ) -> None:
+    def __init__(self, process: FetchProcess, chunk: ChunkReference, slots: list[int]) -> None:
         self._process = process
         self._chunk = chunk
         self._slots = slots
-        self._id = destination_id
+        self._id = next(_identifiers)
 
     def send_request(
         self,
@@ -150,4 +136,4 @@ class RemoteDestination:
         self._process.submit_job(jobs.Cancel(self._id), lambda _: on_cancel())
 
     def close(self) -> None:
-        self._process.close_destination(self._id)
+        self._process.ended_destination_ids.append(self._id)

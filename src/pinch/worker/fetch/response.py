@@ -31,7 +31,6 @@ from pinch.model.digest import (
 )
 
 MAX_ERROR_BYTES = 4096
-PROGRESS_BLOCKS = 16  # A longer response is completed in parts of this size, even if no reader waits.
 # Retrying the same node does not change these answers.
 FINAL_STATUSES = (400, 401, 403, 404)
 
@@ -57,7 +56,7 @@ class Destination:
         chunk: ChunkReference,
         indexes: range,
         views: list[memoryview],
-        on_progress: Callable[[int, bytes], None],
+        on_progress: Callable[[int, bytes], None] = lambda verified_stop, block_table: None,
     ) -> None:
         """`views` cover the blocks in order. `on_progress` gets `verified_stop` and the block table."""
         self.chunk = chunk
