@@ -310,3 +310,10 @@ def test_slots_of_concurrent_scans_stay_adjacent(total_mib):
     )
     slot_lists = [fetch.slots for fetch in fetches[-200:]]
     assert sum(map(len, slot_lists)) > 8 * sum(len(group_slots(slots)) for slots in slot_lists)
+
+
+def test_passes_beyond_the_trace_come_from_the_disk_tier():
+    budget = divide_budget(256 * MIB, 32 * MIB)
+    reads = create_scattered_reads(10, 128 * MIB, 2 * MIB)
+    result = simulate_rerun(3 * reads, budget, reads)
+    assert result.fetched_blocks - result.unused_blocks == result.distinct_blocks

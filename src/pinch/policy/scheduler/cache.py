@@ -271,10 +271,11 @@ class Cache:
             count -= mask.bit_count()
             self._disk.record_eviction(mask.bit_count())
             chunk = self.chunks[victim.chunk_id]
-            if victim.next_use is None and not is_kept:
-                self._drop_blocks(chunk, mask)
-            else:
+            # A trace may end before the run does, so a long extent is worth its cheap write to unused slots.
+            if is_kept or victim.next_use is not None or FRAME_BLOCKS <= mask.bit_count() <= len(self._disk):
                 self._spill_blocks(chunk, mask, victim.next_use)
+            else:
+                self._drop_blocks(chunk, mask)
 
     def spill_all_blocks(self) -> None:
         """Move even pinned blocks to a buffered disk tier. A second call frees the slots of those written."""

@@ -11,6 +11,7 @@ from pinch.model.access import ORDINAL_BITS, ORDINAL_MASK, Access, get_block_key
 from pinch.model.manifest import PageMissingError
 from pinch.worker.agent.driver import Driver, describe_block
 from pinch.worker.agent.limit_stalls import LimitStalls
+from pinch.worker.agent.scan_merger import ScanMerger
 from pinch.worker.agent.server import Reader
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.stall_meter import Stall, classify_miss
@@ -52,6 +53,7 @@ class ReadTracker:
         self._scheduler_ids = itertools.count()
         self._deferred_records: deque[Record] = deque(maxlen=MAX_DEFERRED_RECORD_COUNT)
         self._last_keys = range(0)
+        self._merger = ScanMerger()
 
     def add_hits(self, records: list[Record]) -> None:
         record = self._services.record
@@ -60,6 +62,7 @@ class ReadTracker:
         # Larger batches cost less CPU for each hit, and a window covers several round trips.
         max_seconds = min(self._services.scheduler.link.round_trip_seconds / 2, MAX_ACTIVE_POLL_SECONDS)
         self.poll_seconds = max(min(self.poll_seconds * 1.1, max_seconds), MIN_POLL_SECONDS)
+        records = self._merger.merge_records(records)
         if len(records) > MAX_BATCH_RECORD_COUNT:
             self.poll_seconds = MIN_POLL_SECONDS
             # The reader outruns the predictors. Dropping its repeated reads keeps it from waiting for them.
@@ -81,6 +84,7 @@ class ReadTracker:
             record.read_count += 1
             record.miss_count += 1
             record.bytes_read += demand.length
+            self._merger.add_read(demand.file_id, demand.offset, demand.length, demand.stream)
         # The cause is known once the file's manifest page is loaded.
         stall = record.stall_meter.start_stall(demand.time, "manifest")
         self.poll_seconds = MIN_POLL_SECONDS
