@@ -92,6 +92,20 @@ async def test_reader_copies_only_intact_blocks_from_the_page_cache(create_worke
     assert worker.read_blocks() == [BLOCKS[0], None, BLOCKS[2], None]
 
 
+async def test_tier_bypasses_the_page_cache_once_a_load_misses_it(monkeypatch, create_worker):
+    worker = await create_worker(is_buffered=True)
+    assert worker.scheduler.cache.is_disk_buffered
+    read_views = worker.file.read_views
+    monkeypatch.setattr(
+        worker.file, "read_views", lambda views, offset, may_wait=True: may_wait and read_views(views, offset)
+    )
+    assert await worker.load_content() == [(range(4), True)]
+    assert worker.read_blocks() == BLOCKS
+    worker.arena.release_slots(range(SLOT_COUNT))
+    assert worker.read_blocks() == [None] * 4
+    assert not worker.scheduler.cache.is_disk_buffered
+
+
 async def test_reader_leaves_the_disk_tier_to_demands_beyond_max_fetch(create_worker):
     worker = await create_worker(is_buffered=True)
     for is_exceeded, expected_blocks in [(True, [None] * 4), (False, BLOCKS)]:

@@ -140,7 +140,9 @@ def scan_blocks(scheduler, block_count, is_written=True):
 
 
 def create_buffered_scheduler():
-    return Scheduler(divide_budget(128 * MIB, 32 * MIB)._replace(is_disk_buffered=True))
+    scheduler = Scheduler(divide_budget(128 * MIB, 32 * MIB))
+    scheduler.cache.is_disk_buffered = True
+    return scheduler
 
 
 def test_read_blocks_move_to_a_buffered_disk_tier_and_idle_ones_follow():

@@ -22,8 +22,6 @@ class Budget(NamedTuple):
     disk_slot_count: int
     metadata_bytes: int  # Manifest pages, trace segments, plans and the readers' access logs.
     prediction_bytes: int = 0  # On a small worker, the memory that the tier leaves to a prediction process.
-    # Readers copy the disk tier's blocks from the page cache, which the kernel can reclaim at once.
-    is_disk_buffered: bool = False
 
     @property
     def page_bytes(self) -> int:

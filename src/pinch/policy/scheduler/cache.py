@@ -42,6 +42,7 @@ class Cache:
         self.frequent_count = 0
         self.free_target = 0  # Free slots to keep ready, so that no transfer waits for a disk write.
         self.peak_slot_count = 0
+        self.is_disk_buffered = False  # Whether readers copy the disk tier's blocks from the page cache.
         self._budget = budget
         self._find_next_uses = find_next_uses
         self._waste_limit = waste_limit
@@ -258,7 +259,7 @@ class Cache:
         self.peak_slot_count = max(self.peak_slot_count, self.memory_block_count + self._disk.used_count)
         count = self.free_target - self.memory.free_count - self.spilling_count
         # A buffered disk tier serves hits too, so while it has room, only pinned blocks stay in memory.
-        early_count = min(self.evictable.block_count, len(self._disk)) * self._budget.is_disk_buffered
+        early_count = min(self.evictable.block_count, len(self._disk)) * self.is_disk_buffered
         if max(count, early_count) < max(min(self.free_target // 4, SPILL_BATCH_BLOCKS), 1):
             return
         count, is_kept = max(count, early_count), early_count > count or not is_future_known()

@@ -31,6 +31,8 @@ class DiskTier:
             arena.read_spilled_block = DiskReader(
                 self._table.descriptor, file.descriptor, slot_count
             ).read_block
+        scheduler.cache.is_disk_buffered = file.is_buffered
+        self._file = file
         self._arena = arena
         self._scheduler = scheduler
         self._schedule_step = schedule_step
@@ -51,7 +53,18 @@ class DiskTier:
         self._arena.invalidate_slots(load.slots)
         byte_count = self._table.get_byte_count(load.disk_slots)
         end_load = functools.partial(self._end_load, load, byte_count)
+        if self._file.is_buffered:
+            if digests := self._copier.read_cached_slots(load.slots, load.disk_slots, byte_count):
+                self._loop.call_soon(end_load, digests)
+                return
+            self._bypass_page_cache()
         self._copier.read_slots(load.slots, load.disk_slots, byte_count, load.is_demand, end_load)
+
+    def _bypass_page_cache(self) -> None:
+        """Once the kernel evicts the file's pages, they also displace those that the analysis has mapped."""
+        self._table.guard_flag[0] = 1
+        self._scheduler.cache.is_disk_buffered = False
+        self._copier.bypass_page_cache()
 
     def _write_spills(self) -> None:
         spills, self._spills = sorted(self._spills, key=lambda spill: spill.disk_slots[0]), []

@@ -119,6 +119,18 @@ class DiskCopier:
 
         self._writes.add_job(Job(write_runs, lambda has_ended: on_end(written_slots if has_ended else set())))
 
+    def bypass_page_cache(self) -> None:
+        self._file.bypass_page_cache()
+        self._writes.add_job(Job(self._file.drop_cached_pages, lambda has_ended: None))
+
+    def read_cached_slots(self, slots: list[int], disk_slots: list[int], byte_count: int) -> list[bytes]:
+        """Like `read_slots`, but at once. Return no digests unless the page cache has all the blocks."""
+        is_cached = all(
+            self._file.read_views(views, run.start * BLOCK_BYTES, may_wait=False)
+            for run, views in iterate_transfers(self._memory, slots, disk_slots)
+        )
+        return hash_slots(self._memory, slots, byte_count) if is_cached else []
+
     def read_slots(
         self,
         slots: list[int],
@@ -131,12 +143,6 @@ class DiskCopier:
 
         The caller compares them, which also detects an I/O error. On a hung disk they are empty.
         """
-        if self._file.is_buffered and all(
-            self._file.read_views(views, run.start * BLOCK_BYTES, may_wait=False)
-            for run, views in iterate_transfers(self._memory, slots, disk_slots)
-        ):
-            asyncio.get_running_loop().call_soon(on_end, hash_slots(self._memory, slots, byte_count))
-            return
         memory = self._read_memory = self._read_memory or self._memory.create_mapping()
         transfers = list(iterate_transfers(memory, slots, disk_slots))
 

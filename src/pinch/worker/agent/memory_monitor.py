@@ -35,7 +35,6 @@ class MemoryMonitor:
         self.max_process_count = MAX_PREDICTION_PROCESS_COUNT
         if self._gauge.limit_bytes < SMALL_WORKER_BYTES:
             self.max_process_count = int(budget.prediction_bytes > 0)
-        self._is_disk_buffered = budget.is_disk_buffered
         self._block_clock, self._read_time = 0, 0.0  # Of the last sample that found a read.
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
         self.session_bytes = 0  # What the tier leaves for the state of further datasets.
@@ -103,7 +102,7 @@ class MemoryMonitor:
         min_count = self._scheduler.min_slot_count
         self._resize_tier()
         self._release_slots()
-        if self._is_disk_buffered:
+        if cache.is_disk_buffered:
             self._release_idle_memory(now, allocated_bytes)
         is_exhausted = cache.slot_count == min_count and not cache.excess_count and pressure.spare_bytes < 0
         delay = EXHAUSTED_SAMPLE_SECONDS if is_exhausted else pressure.get_sample_delay(headroom_bytes)

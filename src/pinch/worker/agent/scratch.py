@@ -123,8 +123,7 @@ def create_cache(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:
         budget = fitted_budget
     if not (size := budget.disk_slot_count * BLOCK_BYTES):
         return budget, None
-    file = create_scratch_file(size, budget_bytes is not None, is_buffered=limit_bytes < SMALL_WORKER_BYTES)
-    return budget._replace(is_disk_buffered=file.is_buffered), file
+    return budget, create_scratch_file(size, budget_bytes is not None, limit_bytes < SMALL_WORKER_BYTES)
 
 
 async def create_cache_with_timeout(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:

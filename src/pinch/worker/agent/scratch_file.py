@@ -34,10 +34,11 @@ def create_unnamed_file(directory: Path) -> io.FileIO:
         return tempfile.TemporaryFile(dir=directory, buffering=0)
 
 
-def can_read_without_waiting(descriptor: int) -> bool:
-    """Network file systems, for example, refuse RWF_NOWAIT."""
+def try_enable_cached_reads(descriptor: int) -> bool:
+    """Return False if the file system refuses RWF_NOWAIT, as network file systems do."""
     try:
         os.preadv(descriptor, [bytearray(1)], 0, RWF_NOWAIT)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # Adjacent slots hold unrelated blocks.
     except OSError:
         return False
     return True
@@ -54,15 +55,22 @@ class ScratchFile:
         """Unless `is_buffered`, the file bypasses the page cache. Raise OSError if it cannot be created."""
         self._file = create_unnamed_file(directory)
         self.descriptor = self._file.fileno()
-        self.is_buffered = is_buffered and can_read_without_waiting(self.descriptor)
+        self.is_buffered = is_buffered and try_enable_cached_reads(self.descriptor)
         free_bytes = get_free_bytes(self.descriptor)
         self.reserve_bytes = min(RESERVE_SHARE * free_bytes, max(free_bytes - max_bytes, MIN_RESERVE_BYTES))
         self._is_discarded = False
+        if not self.is_buffered:
+            self.bypass_page_cache()
+
+    def bypass_page_cache(self) -> None:
+        self.is_buffered = False
         with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
-            if self.is_buffered:  # Adjacent slots hold unrelated blocks.
-                os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
-            else:
-                fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+    def drop_cached_pages(self) -> None:
+        with contextlib.suppress(OSError):
+            os.fdatasync(self.descriptor)
+            os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
     def write_views(self, views: list[memoryview], offset: int) -> bool:
         """Return whether everything was written."""

@@ -65,7 +65,7 @@ class Table:
         # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
         self.fetch_counters = columns[0].cast("q")
         self.failure_flag = columns[1].cast("q")[:1]
-        self.guard_flag = columns[1].cast("q")[1:]  # Set while the first read of a block must be a demand.
+        self.guard_flag = columns[1].cast("q")[1:]  # Set while reads of the disk tier must be demands.
         self._verification_flag = columns[2].cast("q")
         self._tags = columns[3].cast("Q")  # A last tag of 0 ends every run.
         self._generations = columns[4].cast("Q")
@@ -274,7 +274,7 @@ class DiskReader(TableReader):
         return self
 
     def has_block(self, key: int) -> bool:
-        return bool(self._find_run(key, BLOCK_BYTES)[1])
+        return not self.guard_flag[0] and bool(self._find_run(key, BLOCK_BYTES)[1])
 
     def read_block(self, key: int) -> bytearray | None:
         """Return None if the block is absent or fails its check. A demand then loads or fetches it."""
@@ -282,7 +282,7 @@ class DiskReader(TableReader):
         if key == last_key:
             return block
         slot, generations = self._find_run(key, BLOCK_BYTES)
-        if not generations:
+        if not generations or self.guard_flag[0]:
             return None
         block = bytearray(self._lengths[slot])
         try:
