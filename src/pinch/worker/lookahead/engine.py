@@ -313,6 +313,8 @@ class Lookahead:
         if history.space.key == (path, "") and batch.has_fields and not self._locator.has_member_index(path):
             steps = history.list_steps(MEMBER_STEP_COUNT + 1, history.steps[-1].stream)
             if index := find_member_index(batch, steps[:-1], history.space.sizes[0]):
+                for track in self._spaces[path, ""].tracks.values():
+                    track.require_exact_maps()
                 self._add_visits(self._locator.add_member_index(index, steps))
 
     def _start_refinement(self, track: Track) -> None:

@@ -1,6 +1,7 @@
 """The state of lookahead in one space: its steps and its cursors."""
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Iterator
 
@@ -14,9 +15,9 @@ from pinch.worker.lookahead.candidates import (
     match_names,
     match_pattern,
 )
-from pinch.worker.lookahead.cursor import Cursor
-from pinch.worker.lookahead.matching import Pattern, create_patterns
-from pinch.worker.lookahead.nesting import InnerLoop, OuterLoop
+from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Cursor
+from pinch.worker.lookahead.matching import Pairs, Pattern, create_patterns
+from pinch.worker.lookahead.nesting import MAX_SLICE_LENGTH, InnerLoop, OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
 from pinch.worker.lookahead.spaces import JoinedSpace
@@ -47,6 +48,7 @@ class Track:
         self.found_count = 0
         self.next_outer_search_count = MIN_FOUND_COUNT  # In found sequences.
         self._pending_indexes: dict[Cursor, int] = {}  # In the outer loop.
+        self._max_error = math.inf
         self._retired_ids: list[int] = []
         self._patterns: list[Pattern] | None = None
 
@@ -128,7 +130,7 @@ class Track:
     def add_cursor(self, candidate: Candidate) -> Cursor | None:
         """Return None if the candidate is no better than the cursor that its reader has."""
         previous, column = self.previous, candidate.column
-        cursor = Cursor(self.history, column, candidate.pairs, candidate.step_bits, candidate.is_ordered)
+        cursor = Cursor(self.history, column, self._join_readers(candidate), candidate.step_bits, candidate.is_ordered)
         if previous is not None and previous.columns[0].axis_map is column.axis_map:
             cursor.model_columns = previous.columns[1:]
             cursor.is_repeated = previous.is_finished and column.sequence.bounds != UNBOUNDED
@@ -137,7 +139,8 @@ class Track:
             add_siblings(cursor, previous.file_keys if previous else None)
         steps = {step for _, step in candidate.pairs[-NAME_COUNT:]}
         rivals = [other for other in self.cursors if other.last_step in steps and not other.is_pending]
-        if not cursor.is_useful and any(2 * cursor.error >= other.error for other in rivals):
+        is_worse = not cursor.is_useful and any(2 * cursor.error >= other.error for other in rivals)
+        if is_worse or cursor.error > self._max_error:
             return None
         self._take_streams(cursor)
         self.cursors.append(cursor)
@@ -156,6 +159,23 @@ class Track:
             self.add_cursor(result)
         self.outer_loop = result if isinstance(result, OuterLoop) else None
         self.found_count, self.next_outer_search_count = 0, MIN_FOUND_COUNT
+
+    def require_exact_maps(self) -> None:
+        self._max_error = self.history.space.tolerance
+        for cursor in [other for other in self.cursors if other.error > self._max_error]:
+            self._retire_cursor(cursor)
+
+    def _join_readers(self, candidate: Candidate) -> Pairs:
+        """Return its pairs, after those of the readers that have just begun the same sequence."""
+        sequence, pairs = candidate.column.sequence, candidate.pairs
+        for cursor in self.cursors if candidate.is_ordered and sequence.owner_address else ():
+            other = cursor.columns[0].sequence
+            shift = sequence.bounds.start - other.bounds.start
+            is_near = abs(cursor.pairs[-1][0] + shift) <= MAX_SLICE_LENGTH and cursor.step_count <= MAX_SKIPPED_COUNT
+            streams = {step.stream for _, step in pairs}
+            if other.rebase(-shift) == sequence and is_near and cursor.is_useful and not (cursor.is_pending or cursor.is_finished):
+                pairs = [(index + shift, step) for index, step in cursor.pairs if step.stream not in streams] + pairs
+        return pairs
 
     def _take_streams(self, cursor: Cursor) -> None:
         for other in self.cursors.copy():
