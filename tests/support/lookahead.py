@@ -88,11 +88,11 @@ def list_blocks(path, offset, length, size):
     }
 
 
-def run_loop(source, file_sizes=None, locate_reads=lambda reads: []):
+def run_loop(source, file_sizes=None, locate_reads=lambda reads: [], list_file_columns=tuple):
     """A read misses unless each of its blocks has been read before, or is in a current forecast."""
     sizes = {"signal.bin": 1 << 30, "volume.h5": 1 << 32} | (file_sizes or {})
     pages = Pages(sizes)
-    lookahead, finder = Lookahead(RunProcesses(os.getpid()), pages), FileFinder(pages)
+    lookahead, finder = Lookahead(RunProcesses(os.getpid()), pages, list_file_columns), FileFinder(pages)
     read_blocks, forecast_blocks, read_count, miss_count = set(), set(), 0, 0
     forecasts = {}
     command = [sys.executable, "-c", PROLOGUE + textwrap.dedent(source)]

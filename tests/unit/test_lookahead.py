@@ -11,6 +11,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from pinch.policy.inference.engine import Engine
+from pinch.policy.inference.source import Read
 from pinch.worker.ipc.memory_access import pin_process
 from pinch.worker.lookahead.containers import iterate_containers
 from pinch.worker.lookahead.files import find_name_rule, list_cores
@@ -19,6 +21,7 @@ from pinch.worker.lookahead.objects import iterate_fields, load_texts
 from pinch.worker.lookahead.raw_arrays import POOL_BYTES, is_object_arena
 from pinch.worker.lookahead.search import Search
 from pinch.worker.lookahead.steps import find_period
+from tests.support.index_simulation import DirectorySource
 from tests.support.lookahead import run_loop
 
 IMAGES = sorted(
@@ -185,6 +188,16 @@ LOOPS = {
         for row in draw_rows(500).tolist():
             if random.random() < 0.7: read(770 * row)
     """,
+    "indexes that a mask keeps": """
+        mask = generator.random(3300) < 0.1
+        for index in range(3300):
+            if mask[index]: read(300_000 * index)
+    """,
+    "values that a mask drops": """
+        rows, is_bad = draw_rows(2000), generator.random(2000) < 0.83
+        for index in range(2000):
+            if not is_bad[index]: read(770 * rows[index])
+    """,
     "batches of a parent": """
         def read_batch(rows):
             for row in rows: read(770 * row)
@@ -284,6 +297,15 @@ def test_members_of_an_archive_are_forecast_by_name(tmp_path, kind):
     assert outcome.read_count >= 100
     assert outcome.miss_count <= 15
     assert outcome.unused_share < 0.1
+
+
+def test_values_that_are_read_from_a_file_one_by_one_are_forecast(tmp_path):
+    rows = np.random.default_rng(0).integers(0, 1_000_000, 300)
+    (tmp_path / "trials.csv").write_text("trial,row\n" + "".join(f"a,{row}\n" for row in rows))
+    size, engine = (tmp_path / "trials.csv").stat().st_size, Engine(DirectorySource(tmp_path), ())
+    engine.add_reads([Read("trials.csv", size, 0, size, 0, False)])
+    loop = f"import csv\nfor trial in csv.DictReader(open('{tmp_path}/trials.csv')): read(770 * int(trial['row']))"
+    assert run_loop(loop, list_file_columns=engine.list_columns).miss_count <= 8
 
 
 def test_ascending_values_that_join_into_steps_are_forecast():

@@ -1,4 +1,4 @@
-"""The columns of tables and of narrow arrays, which lookahead uses as lookup tables."""
+"""The columns of tables and of narrow arrays, which lookahead uses as sequences and lookup tables."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -66,6 +66,10 @@ def split_columns(
         for suffix, key, part_dtype in parts
         if part_dtype.kind in "iufbSUOT"
     ]
+
+
+def slice_rows(values: Array, start: int, stop: int) -> Array:
+    return values[start:stop]
 
 
 def normalize_values(values: Array) -> Array:

@@ -19,7 +19,7 @@ from pinch.worker.lookahead.steps import RECENT_STEP_COUNT, Step, StepHistory
 # The evidence that a new cursor needs. Raw memory offers many more chances of a coincidence than containers.
 MIN_CONTAINER_BITS, MIN_RAW_BITS = 18, 26
 # For a known map: the evidence in a sequence that is stored like the last one, and in a match at its start.
-SAME_ENCODING_BITS, SAME_LENGTH_BITS, LOOP_START_BITS = 4, 4, 8
+SAME_ENCODING_BITS, SAME_LENGTH_BITS, LOOP_START_BITS = 4, 4, 10
 LOOSE_PENALTY_BITS = 8  # Any sequence with similar ups and downs agrees with a loose pattern.
 NEIGHBOR_COUNT = 2 * RECENT_STEP_COUNT
 NAME_COUNT, NAME_BITS = 3, 10
@@ -105,7 +105,7 @@ def score_restart(column: Column, steps: list[Step], row: int, previous: Cursor)
         (before >= 0) & (before < axis_map.space.sizes[axis_map.axis])
     ).sum()
     # A cache may hide a loop's first steps, but a match far from its start is usually a coincidence.
-    bits += previous.step_bits + LOOP_START_BITS - 2 * math.log2(1 + skipped_count)
+    bits += previous.step_bits + LOOP_START_BITS - 3 * math.log2(1 + skipped_count)
     bits += SAME_ENCODING_BITS * (
         sequence.encoding == old_sequence.encoding and sequence.stride == old_sequence.stride
     )

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from pinch.policy.inference.columns import Array
+from pinch.policy.inference.columns import Array, Column, slice_rows
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, find_pointers
 from pinch.worker.lookahead.objects import (
     INTERNED,
@@ -30,6 +30,7 @@ from pinch.worker.lookahead.sequences import BATCH_COST, POINTER, Content, Encod
 HEADER_WORD_COUNT = 8
 MIN_LENGTH = 6
 MIN_TUPLE_LENGTH = 48  # Most shorter tuples are the names and constants of functions.
+MIN_MASK_LENGTH, MAX_MASK_LENGTH = 16, 1 << 16
 SAMPLE_LENGTH = 32
 OWN_SAMPLE_COUNT = 11  # Of records, so that a field with two values has both.
 MAX_COLUMN_COUNT = 16
@@ -140,12 +141,27 @@ def iterate_array_columns(
         if code in INTEGER_CODES + FLOAT_CODES:
             sequence = sequence._replace(encoding=Encoding(np.dtype(">" * (byte_order == ">") + code).str))
             yield from [sequence] if has_positions(sequence) else ()
+        elif code == "?" and length >= MIN_MASK_LENGTH:
+            yield from iterate_selections(sequence._replace(encoding=Encoding("?")))
         elif code == "O":
             yield from iterate_object_columns(sequence)
         elif code in "SU":
             yield sequence._replace(encoding=Encoding(f"V{abs(stride)}", Content.NAME))
         elif code == "V" and abs(stride) <= MAX_RECORD_BYTES:
             yield from iterate_record_columns(sequence)
+
+
+def iterate_selections(mask: Sequence) -> Iterator[Sequence]:
+    """A loop may test a mask in each step. Yield the indexes of its true elements, and of its false ones."""
+    flags = mask.read_items(mask.bounds[:MAX_MASK_LENGTH])
+    for indexes in map(np.flatnonzero, (flags, ~flags)):
+        if MIN_LENGTH <= len(indexes) <= len(flags) * 3 // 4:
+            column = Column(
+                "", "", len(indexes), True, functools.partial(slice_rows, indexes.astype(np.int32))
+            )
+            yield Sequence.from_column(mask.memory, column, mask.owner_address)._replace(
+                encoding=Encoding("i4")
+            )
 
 
 def has_positions(sequence: Sequence) -> bool:

@@ -5,9 +5,7 @@ import itertools
 import math
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable, Hashable, Iterable, Iterator
-
-import numpy as np
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator
 
 from pinch.policy.inference.columns import Column
 from pinch.policy.inference.protocol import Forecast
@@ -20,28 +18,25 @@ from pinch.worker.lookahead.files import PageSource
 from pinch.worker.lookahead.forecast_filter import ForecastFilter
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
 from pinch.worker.lookahead.members import find_member_index
-from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
+from pinch.worker.lookahead.memory import get_cached_page
 from pinch.worker.lookahead.nesting import search_outer_loop
 from pinch.worker.lookahead.processes import RunProcesses
 from pinch.worker.lookahead.refinement import (
     MIN_TABLE_TEST_COUNT,
-    FileTable,
     add_container,
     add_siblings,
-    add_table,
     needs_refinement,
     needs_table,
 )
 from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
-from pinch.worker.lookahead.sequences import Batch, Sequence
+from pinch.worker.lookahead.sequences import Batch
 from pinch.worker.lookahead.spaces import Space, get_joined_key
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, StepHistory, Visit
 from pinch.worker.lookahead.tracks import Track
 
 MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
-MAX_FILE_TABLE_LENGTH = 1 << 18
 MIN_CONFIRMED_COUNT = 8
 MEMBER_STEP_COUNT = 3
 
@@ -63,10 +58,6 @@ class SpaceTracks:
         for track in self.tracks.values():
             if cursor := track.add_visit(visit):
                 forecast_filter.add_cursor(visit.stream, cursor, track)
-        if any(track.history.is_explained(visit) for track in self.tracks.values()):
-            for track in self.tracks.values():
-                if track.miss and track.miss.read_number == visit.read_number:
-                    track.miss = None
         history = self.tracks[Grouping()].history
         if (
             visit.is_missed
@@ -98,25 +89,22 @@ class Lookahead:
         pages: PageSource,
         list_file_columns: Callable[[], Iterable[Column]] = tuple,
     ) -> None:
-        """`list_file_columns` returns the columns of the files that the analysis has read."""
-        self._list_file_columns = list_file_columns
         self._refinement: Iterator[None] | None = None
         self._processes = processes
         self._locator = Locator(pages, processes.get_pid)
         self._spaces: OrderedDict[Hashable, SpaceTracks] = OrderedDict()
-        self._search = Search(self._needs_names)
+        self._search = Search(self._needs_names, list_file_columns)
         self._changed_tracks: dict[Track, None] = {}  # Their cursors may have a forecast.
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
         self._passes: dict[PassKind, Pass] = {}  # Those that are running.
-        self._pass_seconds: dict[PassKind, float] = {PassKind.LIKELY: 0}
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
         self._budget = SearchBudget()
         self._filter = ForecastFilter()
 
     @property
     def has_work(self) -> bool:
-        can_search = self._refinement or (self._list_pass_kinds() and self._list_searched_tracks())
+        can_search = self._refinement or (self._choose_pass_kind() and self._list_searched_tracks())
         return bool(self._changed_tracks or (self._budget.has_credit and can_search))
 
     def is_following(self, target: Target) -> bool:
@@ -143,6 +131,7 @@ class Lookahead:
         self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
 
     def _add_visits(self, visits: Iterable[tuple[Space, Visit]]) -> None:
+        explained_numbers = set()
         for space, visit in visits:
             space_tracks = self._get_space_tracks(space)
             old_misses = [track.miss for track in space_tracks.tracks.values()]
@@ -151,10 +140,11 @@ class Lookahead:
             for track in space_tracks.tracks.values():
                 if track.cursors:
                     self._changed_tracks[track] = None
+                    explained_numbers.update([visit.read_number] * track.history.is_explained(visit))
                 if track.needs_cursor and track.miss not in old_misses:
                     self._missed_tracks.pop(track, None)
                     self._missed_tracks[track] = self._unchecked_tracks[track] = None
-        self._settle_misses()
+        self._settle_misses(explained_numbers)
 
     def advance_search(self) -> None:
         """Look for new misses where sequences are known to be, and then search for one slice of time."""
@@ -166,7 +156,7 @@ class Lookahead:
                 deadline = time.thread_time() + SLICE_SECONDS
                 if not any(time.thread_time() > deadline for _ in self._refinement):
                     self._refinement = None
-            elif self._budget.has_credit and self._list_pass_kinds():
+            elif self._budget.has_credit and self._choose_pass_kind():
                 self._run_slice()
         self._budget.charge_time(time.thread_time() - start_time)
 
@@ -202,16 +192,11 @@ class Lookahead:
             self._spaces.popitem(last=False)
         return space_tracks
 
-    def _settle_misses(self) -> None:
+    def _settle_misses(self, read_numbers: Container[int], stream: int | None = None) -> None:
         """A miss is a step in several spaces and groupings, and a cursor in one of them is enough."""
-        if self._missed_tracks:
-            steps = (
-                step for track in self._changed_tracks for cursor in track.cursors for _, step in cursor.pairs
-            )
-            read_numbers = {step.read_number for step in steps if step.is_explained}
-            for track in self._missed_tracks:
-                if track.miss and track.miss.read_number in read_numbers:
-                    track.miss = None
+        for track in self._missed_tracks:
+            if track.miss and (track.miss.read_number in read_numbers or track.miss.stream == stream):
+                track.miss = None
 
     def _list_searched_tracks(self) -> list[Track]:
         tracks = [track for track in self._missed_tracks if track.needs_cursor][
@@ -221,9 +206,6 @@ class Lookahead:
         # In one file's space, the records would match too, and forecast the other files' positions.
         tracks = [track for track in tracks if track.is_restarting_records] or tracks
         return [track for track in reversed(tracks) if track.can_search][:MAX_SEARCHED_TRACK_COUNT]
-
-    def _list_memories(self, track: Track) -> list[ProcessMemory]:
-        return self._processes.list_memories(track.miss.pid) if track.miss else []
 
     def _needs_names(self) -> bool:
         return any(track.needs_names for track in self._missed_tracks)
@@ -235,8 +217,6 @@ class Lookahead:
         if new_kinds := {track.history.space.kind for track in unsearched if track.can_search}:
             self._searched_kinds.extend(new_kinds)
             self._budget.add_new_kind()
-            if len(self._pass_seconds) > 1:
-                self._clear_passes()
         if not (tracks and self._budget.start_check()):
             return
         groups: dict[int, list[Track]] = {}  # By the process that has missed.
@@ -248,36 +228,35 @@ class Lookahead:
             recent = self._search.iterate_recent_batches(memories) if memories else ()
             self._match_batches(group, itertools.chain(recent, self._search.retained_batches))
 
-    def _clear_passes(self) -> None:
-        self._passes.clear()
-        self._pass_seconds = {PassKind.LIKELY: 0}
-
-    def _list_pass_kinds(self) -> list[PassKind]:
-        return [kind for kind in self._pass_seconds if kind in self._passes or self._budget.is_pass_due(kind)]
+    def _choose_pass_kind(self) -> PassKind | None:
+        return next(
+            (kind for kind in PassKind if kind in self._passes or self._budget.is_pass_due(kind)), None
+        )
 
     def _run_slice(self) -> None:
-        """After the first pass over the likely sequences, the kinds that are due share the time."""
-        if not (tracks := self._list_searched_tracks()):
+        if not ((kind := self._choose_pass_kind()) and (tracks := self._list_searched_tracks())):
             return
-        kind = min(self._list_pass_kinds(), key=self._pass_seconds.__getitem__)
         if kind not in self._passes:
             self._budget.start_pass(kind)
-            create_pass = {
-                PassKind.LIKELY: self._search.search_likely_sequences,
-                PassKind.OTHER: self._search.search_other_sequences,
-                PassKind.WIDE: self._search.search_wide_columns,
-            }[kind]
-            self._passes[kind] = create_pass(self._list_memories(tracks[0]))
-        start_time = time.thread_time()
+            self._passes[kind] = self._run_pass(kind, tracks)
+        deadline = time.thread_time() + SLICE_SECONDS
         for batch in self._passes[kind]:
-            if batch and self._match_batches(tracks, [batch]):
+            if (batch and self._match_batches(tracks, [batch])) or time.thread_time() > deadline:
                 return
-            if time.thread_time() - start_time > SLICE_SECONDS:
-                break
-        else:
-            del self._passes[kind]
-            self._pass_seconds = dict.fromkeys(PassKind, self._pass_seconds[kind]) | self._pass_seconds
-        self._pass_seconds[kind] += time.thread_time() - start_time
+        del self._passes[kind]
+
+    def _run_pass(self, kind: PassKind, tracks: list[Track]) -> Pass:
+        """A track that the reader had left before the pass is searched again only after its next miss."""
+        search_memories = {
+            PassKind.LIKELY: self._search.search_likely_sequences,
+            PassKind.OTHER: self._search.search_other_sequences,
+            PassKind.WIDE: self._search.search_wide_columns,
+        }[kind]
+        misses = [track.miss for track in tracks if track.miss]
+        yield from search_memories(self._processes.list_memories(misses[0].pid))
+        for track in tracks:
+            if track.miss and track.miss in misses and track.miss.read_number < misses[0].read_number:
+                track.miss = None
 
     def _match_batches(self, tracks: list[Track], batches: Iterable[Batch]) -> bool:
         """Start a cursor on the best candidate. Return whether it is useful."""
@@ -296,15 +275,13 @@ class Lookahead:
                 self._changed_tracks[track] = None
             if cursor is not None and cursor.is_useful:
                 self._search.add_result(candidate.column.sequence)
-                for other in self._missed_tracks:  # Its reader's miss is also a step in other spaces.
-                    if other.miss and other.miss.stream == cursor.last_step.stream:
-                        other.miss = None
-                self._settle_misses()
+                steps = [*(step for _, step in cursor.pairs), *cursor.other_steps]
+                self._settle_misses({step.read_number for step in steps}, cursor.last_step.stream)
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
                 is_conclusive = candidate.is_restart or len(candidate.pairs) > 1
                 self._budget.add_result(is_conclusive)
                 if is_conclusive:
-                    self._clear_passes()
+                    self._passes.clear()
                 return True
         return False
 
@@ -351,20 +328,11 @@ class Lookahead:
         # A further column is as long as the sequence, and a table as its largest value.
         min_length = min(len(sequence.bounds), cursor.read_keys().max() if needs_table(cursor) else math.inf)
         containers = iterate_all_containers(sequence.memory, int(max(MIN_LENGTH, min_length)))
-        for source in itertools.chain(self._list_file_tables(cursor), containers):
+        for source in itertools.chain(self._search.list_file_sequences(sequence.memory), containers):
             newest = track.newest_cursor
             if not (newest and (source is None or needs_refinement(newest))):
                 return
-            if isinstance(source, Sequence):
+            if source is not None:
                 add_container(newest, source)
-            elif source is not None:
-                add_table(newest, source)
             self._changed_tracks[track] = None
             yield None
-
-    def _list_file_tables(self, cursor: Cursor) -> Iterator[FileTable]:
-        if needs_table(cursor):
-            max_key = cursor.read_keys().max()
-            for column in self._list_file_columns():
-                if column.is_numeric and max_key < column.row_count <= MAX_FILE_TABLE_LENGTH:
-                    yield FileTable(column.read_values(0, column.row_count).astype(np.float64))

@@ -18,6 +18,7 @@ START, STOP = range(2)
 MAX_SAMPLE_COUNT = 512
 MIN_INTERPOLATED_COUNT = 12
 OUTLIER_SHARE = 0.05
+OUTLIER_ROUND_COUNT = 3
 ERROR_MULTIPLE = 3  # Interpolation errs the most in the largest gaps between samples.
 TAIL_RANKS = np.array([0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128])
 
@@ -106,9 +107,16 @@ class AxisMap:
         granule = self.granule = get_granule(starts) if self.space.is_bytes else 1
         scale, residuals = fit_line(values, starts)
         # Pages that the kernel has cached hide the start of a step, and earlier steps may join it.
-        is_inlier = np.abs(residuals) <= max(4 * get_quantile(np.abs(residuals)), granule)
-        if not is_inlier.all():
+        for _ in range(OUTLIER_ROUND_COUNT):
+            errors = starts - scale * values
+            errors = np.abs(errors - get_quantile(errors))
+            if (is_inlier := errors <= max(4 * get_quantile(errors), granule)).all():
+                break
             scale, residuals = fit_line(values[is_inlier], starts[is_inlier])
+        if np.ptp(residuals) <= 2 * max(granule, self.space.tolerance):  # The others matched by chance.
+            values, next_values, starts, stops = (
+                column[is_inlier] for column in (values, next_values, starts, stops)
+            )
         if not 0 < scale < math.inf:
             return
         self._value_range = float(values.min()), float(values.max())

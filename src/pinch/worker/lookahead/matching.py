@@ -179,7 +179,9 @@ def list_tight_windows(steps: list[Step], jump_bits: Array, is_ascending: bool) 
 def create_patterns(space: Space, steps: list[Step], axis: int) -> list[Pattern]:
     """Return the shortest selective patterns: tight ones, and a loose one of the newest steps."""
     starts = get_starts(steps, axis)
-    if len(steps) < MIN_PATTERN_LENGTH or not (spread := estimate_spread(starts[-MAX_PATTERN_LENGTH:])):
+    if len(set(starts.tolist())) < MIN_PATTERN_LENGTH or not (
+        spread := estimate_spread(starts[-MAX_PATTERN_LENGTH:])
+    ):
         return []
     granule = get_granule(starts[-2 * MIN_PATTERN_LENGTH :]) if space.is_bytes else 1
     tolerance = float(max(granule, space.tolerance))

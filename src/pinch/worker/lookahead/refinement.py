@@ -2,7 +2,6 @@
 
 import itertools
 from collections.abc import Iterator
-from typing import NamedTuple
 
 import numpy as np
 
@@ -13,31 +12,12 @@ from pinch.worker.lookahead.file_keys import FileKeys, find_file_keys
 from pinch.worker.lookahead.mapping import START, STOP, AxisMap, Sample, fit_line, get_granule
 from pinch.worker.lookahead.matching import RESIDUAL_MARGIN
 from pinch.worker.lookahead.segments import get_segment
-from pinch.worker.lookahead.sequences import UNBOUNDED, Content, Encoding, Sequence, Table
+from pinch.worker.lookahead.sequences import UNBOUNDED, Content, Sequence
 from pinch.worker.lookahead.steps import Step
 
 MIN_TEST_COUNT = 4
 MIN_TABLE_TEST_COUNT = 6
 MIN_LENGTH_RATIO = 1.5  # Between long and short steps, for their stops to need a column.
-
-
-class FileTable(NamedTuple):
-    """A column of a file that the analysis looks up without loading it, such as a ragged array's index."""
-
-    values: Array
-    origin: int = 0
-    encoding: Encoding = Encoding("f8")
-
-    @property
-    def bounds(self) -> range:
-        return range(-self.origin, len(self.values) - self.origin)
-
-    def rebase(self, index: int) -> "FileTable":
-        return self._replace(origin=self.origin + index)
-
-    def gather_items(self, indexes: Array) -> Array:
-        items: Array = self.values[indexes + self.origin]
-        return items
 
 
 def explains_edges(values: Array, steps: list[Step], axis_map: AxisMap) -> bool:
@@ -113,7 +93,7 @@ def add_container(cursor: Cursor, container: Sequence) -> None:
         add_table(cursor, container)
 
 
-def add_table(cursor: Cursor, table: Table) -> None:
+def add_table(cursor: Cursor, table: Sequence) -> None:
     """If the cursor's values are indexes of exact positions in `table`, look them up there."""
     column = cursor.columns[0]
     if not needs_table(cursor) or len(cursor.pairs) < MIN_TABLE_TEST_COUNT:
@@ -142,13 +122,12 @@ def iterate_siblings(sequence: Sequence) -> Iterator[Sequence]:
     """Yield the other columns of the matrix, the records or the table that `sequence` may be a column of."""
     if sequence.table is not None:
         yield sequence._replace(table=sequence.table.rebase(1))
-        if isinstance(sequence.table, Sequence):
-            yield from (sequence._replace(table=table) for table in iterate_siblings(sequence.table))
+        yield from (sequence._replace(table=table) for table in iterate_siblings(sequence.table))
     elif sequence.bounds == UNBOUNDED:
         item_bytes = np.dtype(sequence.encoding.dtype).itemsize
         offsets = range(item_bytes - abs(sequence.stride), abs(sequence.stride), item_bytes)
         yield from (sequence._replace(address=sequence.address + offset) for offset in offsets if offset)
-    else:
+    elif sequence.owner_address:
         neighbors = iterate_containers(sequence.memory, get_segment(sequence.owner_address))
         others = itertools.chain(
             iterate_own_columns(sequence),

@@ -11,7 +11,13 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 
 import numpy as np
 
-from pinch.worker.lookahead.containers import MIN_TUPLE_LENGTH, iterate_container_runs, iterate_containers
+from pinch.policy.inference.columns import Column
+from pinch.worker.lookahead.containers import (
+    MIN_LENGTH,
+    MIN_TUPLE_LENGTH,
+    iterate_container_runs,
+    iterate_containers,
+)
 from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.objects import Kind, get_object_type
 from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_raw_runs
@@ -26,13 +32,18 @@ MAX_RETAINED_LENGTH = 1 << 16
 MAX_PAIR_COUNT = 96
 MIN_TABLE_LENGTH = 16
 MAX_RECENT_COUNT = 12
+MAX_FILE_COLUMN_COUNT = 32
 COLUMN_STEPS = (range(2, 5), range(5, 17))
 
 Pass = Iterator[Batch | None]
 
 
 class Search:
-    def __init__(self, needs_names: Callable[[], bool]) -> None:
+    def __init__(
+        self, needs_names: Callable[[], bool], list_file_columns: Callable[[], Iterable[Column]]
+    ) -> None:
+        """`list_file_columns` returns the columns of the files that the analysis has read, newest first."""
+        self._list_file_columns = list_file_columns
         # The starts of the containers of the last two passes. A later step may identify one of them.
         self.retained_batches = [Batch(), Batch()]
         self._needs_names = needs_names
@@ -55,12 +66,23 @@ class Search:
         for size, sequence in itertools.product((POOL_BYTES, SEGMENT_BYTES), reversed(self._recent.values())):
             memory = sequence.memory if sequence.memory in memories else memories[-1]
             segment = get_segment(sequence.owner_address or sequence.address, size)
-            if (memory, segment) not in searched and (sequence.owner_address or size == SEGMENT_BYTES):
-                searched.add((memory, segment))
+            if (memory, segment) in searched or not (sequence.owner_address or size == SEGMENT_BYTES):
+                continue
+            searched.add((memory, segment))
+            if sequence.column and not sequence.owner_address:
+                yield from create_batches(
+                    iterate_heads(self.list_file_sequences(memory), INDIRECT_HEAD_LENGTH)
+                )
+            else:
                 yield from create_batches(iterate_similar_runs(memory, segment, sequence))
 
+    def list_file_sequences(self, memory: ProcessMemory) -> list[Sequence]:
+        """A loop may read its values from a file as it goes, or through a mapping."""
+        columns = [column for column in self._list_file_columns() if column.is_numeric]
+        return [Sequence.from_column(memory, column) for column in columns[:MAX_FILE_COLUMN_COUNT]]
+
     def search_likely_sequences(self, memories: list[ProcessMemory]) -> Pass:
-        """The starts of containers, directly and as indexes of each other, and then plain raw arrays."""
+        """The starts of containers, also as indexes of each other, then files' columns and raw arrays."""
         segment_lists = []
         if self.retained_batches[0]:
             self.retained_batches = [Batch(), self.retained_batches[0]]
@@ -68,8 +90,9 @@ class Search:
             segments = (yield from list_segments(memory)).likely
             segment_lists.append(segments)
             containers = yield from self._search_containers(memory, segments)
-            for sequence in pair_containers(containers):
-                yield from self._retain_heads([sequence], INDIRECT_HEAD_LENGTH)
+            yield from self._retain_heads(pair_containers(containers), INDIRECT_HEAD_LENGTH)
+        for memory in memories[-1:]:
+            yield from self._retain_heads(self.list_file_sequences(memory), INDIRECT_HEAD_LENGTH)
         self.retained_batches[1] = Batch()
         for memory, segments in zip(memories, segment_lists, strict=True):
             yield from search_raw_arrays(memory, segments, [1])
@@ -134,9 +157,9 @@ def iterate_similar_runs(memory: ProcessMemory, segment: range, model: Sequence)
     dtype, content, _ = model.encoding
     if model.bounds == UNBOUNDED:
         return iterate_raw_runs(memory, segment, [abs(model.stride) // np.dtype(dtype).itemsize], [dtype])
-    containers = iterate_containers(
-        memory, segment, (lambda pointers: iter(())) if content is Content.VALUE else None
-    )
+    iterate_columns = (lambda pointers: iter(())) if content is Content.VALUE else None
+    min_length = max(min(len(model.bounds) // 4, MIN_LENGTH), 2)
+    containers = iterate_containers(memory, segment, iterate_columns, min_length)
     table = model.table if model.value_encoding.content is Content.NAME else None
     similar = (other._replace(table=table) for other in containers if other.encoding == model.encoding)
     return iterate_heads(similar, INDIRECT_HEAD_LENGTH)

@@ -3,8 +3,9 @@
 from enum import Enum, auto
 
 # A miss earns as much search time as it has cost. That share halves after FAILURE_SECONDS without a result.
-MAX_CREDIT_SECONDS = 0.6
-FAILURE_SECONDS = 1.5
+MAX_CREDIT_SECONDS = 0.4
+RESULT_CREDIT_SECONDS = 0.1
+FAILURE_SECONDS = 1
 MAX_PASS_INTERVAL = 256  # In missed steps.
 EAGER_CHECK_COUNT = 8
 
@@ -50,7 +51,7 @@ class SearchBudget:
     def add_result(self, is_conclusive: bool) -> None:
         self._check_count = 0
         if is_conclusive:
-            self._credit_seconds, self._failed_seconds = MAX_CREDIT_SECONDS, 0
+            self._credit_seconds, self._failed_seconds = max(self._credit_seconds, RESULT_CREDIT_SECONDS), 0
             self._reset_passes()
             self._next_pass_counts[PassKind.LIKELY] += 1  # Other readers' misses may have the same result.
 
@@ -58,8 +59,8 @@ class SearchBudget:
         return self._miss_count >= self._next_pass_counts[kind]
 
     def start_pass(self, kind: PassKind) -> None:
-        """The likely pass starts after 0, 4, 10, 26 and 114 missed steps, and then after every 256."""
-        interval = min(self._miss_count**2 // 8 + 4, MAX_PASS_INTERVAL)
+        """The likely pass starts after 0, 4, 12 and 52 missed steps, and then after every 256."""
+        interval = min(self._miss_count**2 // 4 + 4, MAX_PASS_INTERVAL)
         self._next_pass_counts[kind] = self._miss_count + INTERVAL_MULTIPLES[kind] * interval
 
     def start_check(self) -> bool:

@@ -5,11 +5,11 @@ import itertools
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from enum import Enum, auto
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import numpy as np
 
-from pinch.policy.inference.columns import Array
+from pinch.policy.inference.columns import Array, Column
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory
 from pinch.worker.lookahead.objects import MAX_INTEGER, Field, load_field, load_numbers, load_texts
 
@@ -57,20 +57,6 @@ def parse_number(text: str) -> float:
     return np.nan
 
 
-class Table(Protocol):
-    """Items that another sequence selects by their indexes."""
-
-    @property
-    def bounds(self) -> range: ...
-
-    @property
-    def encoding(self) -> Encoding: ...
-
-    def rebase(self, index: int) -> "Table": ...
-
-    def gather_items(self, indexes: Array) -> Array: ...
-
-
 class Sequence(NamedTuple):
     memory: ProcessMemory
     address: int  # Of element 0.
@@ -78,7 +64,12 @@ class Sequence(NamedTuple):
     encoding: Encoding
     bounds: range = UNBOUNDED  # The indexes of its elements, if an array or list object states them.
     owner_address: int = 0  # Of that object.
-    table: Table | None = None  # If set, the elements are indexes of its values.
+    table: "Sequence | None" = None  # If set, the elements are indexes of its values.
+    column: Column | None = None  # If set, it has the elements, and `address` and `stride` count its rows.
+
+    @staticmethod
+    def from_column(memory: ProcessMemory, column: Column, owner_address: int = 0) -> "Sequence":
+        return Sequence(memory, 0, 1, Encoding("f8"), range(column.row_count), owner_address, column=column)
 
     @property
     def value_encoding(self) -> Encoding:
@@ -99,7 +90,7 @@ class Sequence(NamedTuple):
 
     def remove_indirection(self, count: int) -> "Sequence":
         """If `count` elements select consecutive items of the table, they are evidence only of the table."""
-        if isinstance(self.table, Sequence):
+        if self.table is not None:
             keys = self.read_keys(range(count))
             if (np.diff(keys) == 1).all():
                 return self.table.rebase(int(keys[0]))
@@ -113,6 +104,10 @@ class Sequence(NamedTuple):
         if not indexes:
             return np.empty(0, dtype)
         first_address = min(self.get_address(indexes[0]), self.get_address(indexes[-1]))
+        if self.column is not None:
+            return self.column.read_values(first_address, first_address + len(indexes)).astype(dtype)[
+                :: self.stride
+            ]
         content = self.memory.read_bytes(first_address, (len(indexes) - 1) * step + dtype.itemsize)
         return np.ndarray(len(indexes), dtype, content.data, 0, step)[:: 1 if self.stride > 0 else -1].copy()
 
@@ -141,6 +136,8 @@ class Sequence(NamedTuple):
         )
 
     def gather_items(self, indexes: Array) -> Array:
+        if self.column is not None and len(indexes):
+            return self.read_items(range(indexes.min(), indexes.max() + 1)).take(indexes - indexes.min())
         addresses = self.address + indexes * self.stride
         offsets, dtype = addresses[:, None] % WORD_BYTES, np.dtype(self.encoding.dtype)
         words = self.memory.load_words(
@@ -151,7 +148,7 @@ class Sequence(NamedTuple):
         ]
 
 
-def look_up_items(table: Table, keys: Array) -> tuple[Array, Array]:
+def look_up_items(table: Sequence, keys: Array) -> tuple[Array, Array]:
     """Return an item for each key, and whether the key is an index of `table`."""
     is_valid = (keys >= table.bounds.start) & (keys < table.bounds.stop) & (keys == np.floor(keys))
     return table.gather_items(np.where(is_valid, keys, table.bounds.start).astype(np.int64)), is_valid

@@ -75,7 +75,8 @@ class Track:
 
     @property
     def needs_names(self) -> bool:
-        return self.history.space.has_names and self.history.step_count >= NAME_COUNT
+        history = self.history
+        return history.space.has_names and len({step.path for step in history.list_steps()}) >= NAME_COUNT
 
     def add_visit(self, visit: Visit) -> Cursor | None:
         """If the visit begins a step, return the useful cursor that explains it."""
@@ -130,7 +131,9 @@ class Track:
     def add_cursor(self, candidate: Candidate) -> Cursor | None:
         """Return None if the candidate is no better than the cursor that its reader has."""
         previous, column = self.previous, candidate.column
-        cursor = Cursor(self.history, column, self._join_readers(candidate), candidate.step_bits, candidate.is_ordered)
+        cursor = Cursor(
+            self.history, column, self._join_readers(candidate), candidate.step_bits, candidate.is_ordered
+        )
         if previous is not None and previous.columns[0].axis_map is column.axis_map:
             cursor.model_columns = previous.columns[1:]
             cursor.is_repeated = previous.is_finished and column.sequence.bounds != UNBOUNDED
@@ -171,10 +174,20 @@ class Track:
         for cursor in self.cursors if candidate.is_ordered and sequence.owner_address else ():
             other = cursor.columns[0].sequence
             shift = sequence.bounds.start - other.bounds.start
-            is_near = abs(cursor.pairs[-1][0] + shift) <= MAX_SLICE_LENGTH and cursor.step_count <= MAX_SKIPPED_COUNT
+            is_near = (
+                abs(cursor.pairs[-1][0] + shift) <= MAX_SLICE_LENGTH
+                and cursor.step_count <= MAX_SKIPPED_COUNT
+            )
             streams = {step.stream for _, step in pairs}
-            if other.rebase(-shift) == sequence and is_near and cursor.is_useful and not (cursor.is_pending or cursor.is_finished):
-                pairs = [(index + shift, step) for index, step in cursor.pairs if step.stream not in streams] + pairs
+            if (
+                other.rebase(-shift) == sequence
+                and is_near
+                and cursor.is_useful
+                and not (cursor.is_pending or cursor.is_finished)
+            ):
+                pairs = [
+                    (index + shift, step) for index, step in cursor.pairs if step.stream not in streams
+                ] + pairs
         return pairs
 
     def _take_streams(self, cursor: Cursor) -> None:

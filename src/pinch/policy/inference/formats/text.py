@@ -10,7 +10,14 @@ from functools import partial
 
 import numpy as np
 
-from pinch.policy.inference.columns import MAX_FIELD_COUNT, MIN_ROW_COUNT, Array, Column, normalize_values
+from pinch.policy.inference.columns import (
+    MAX_FIELD_COUNT,
+    MIN_ROW_COUNT,
+    Array,
+    Column,
+    normalize_values,
+    slice_rows,
+)
 from pinch.policy.inference.formats.base import Decoder
 from pinch.policy.inference.source import Source
 
@@ -85,7 +92,3 @@ def parse_values(texts: list[str]) -> Array:
         )
     except ValueError:
         return normalize_values(np.array(texts, object))
-
-
-def slice_rows(values: Array, start: int, stop: int) -> Array:
-    return values[start:stop]
