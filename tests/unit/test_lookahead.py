@@ -304,7 +304,10 @@ def test_values_that_are_read_from_a_file_one_by_one_are_forecast(tmp_path):
     (tmp_path / "trials.csv").write_text("trial,row\n" + "".join(f"a,{row}\n" for row in rows))
     size, engine = (tmp_path / "trials.csv").stat().st_size, Engine(DirectorySource(tmp_path), ())
     engine.add_reads([Read("trials.csv", size, 0, size, 0, False)])
-    loop = f"import csv\nfor trial in csv.DictReader(open('{tmp_path}/trials.csv')): read(770 * int(trial['row']))"
+    loop = f"""
+        import csv
+        for trial in csv.DictReader(open("{tmp_path}/trials.csv")): read(770 * int(trial["row"]))
+    """
     assert run_loop(loop, list_file_columns=engine.list_columns).miss_count <= 8
 
 

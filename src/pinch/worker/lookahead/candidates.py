@@ -100,12 +100,18 @@ def score_restart(column: Column, steps: list[Step], row: int, previous: Cursor)
         steps, range(row, row + 1), hits, gains, indexes.start, np.zeros(len(values), bool)
     )
     starts = axis_map.predict_ranges(values)[0]
-    before = starts[: min(index for index, _ in pairs) - indexes.start][::-1]
-    skipped_count = np.logical_and.accumulate(
-        (before >= 0) & (before < axis_map.space.sizes[axis_map.axis])
-    ).sum()
+    first_index = min(index for index, _ in pairs)
+    skipped_count = first_index - sequence.bounds.start
+    if sequence.bounds == UNBOUNDED:  # What precedes a raw array is rarely in range.
+        before, size = starts[: first_index - indexes.start][::-1], axis_map.space.sizes[axis_map.axis]
+        skipped_count = int(np.logical_and.accumulate((before >= -axis_map.length) & (before < size)).sum())
     # A cache may hide a loop's first steps, but a match far from its start is usually a coincidence.
-    bits += previous.step_bits + LOOP_START_BITS - 3 * math.log2(1 + skipped_count)
+    bits += previous.step_bits + LOOP_START_BITS - 3 * math.log2(1 + min(skipped_count, NEIGHBOR_COUNT))
+    if (
+        sequence.owner_address == old_sequence.owner_address != 0
+        and previous.remaining_count > NEIGHBOR_COUNT
+    ):
+        bits -= SAME_ENCODING_BITS + SAME_LENGTH_BITS  # It is probably the sequence that is being followed.
     bits += SAME_ENCODING_BITS * (
         sequence.encoding == old_sequence.encoding and sequence.stride == old_sequence.stride
     )

@@ -181,6 +181,11 @@ class Cursor:
             return not step.is_missed
         return self._add_pair(best_index, step)
 
+    def note_growth(self) -> None:
+        """Its last step has missed beyond the forecast, so fit again."""
+        if not SECTION_STEP_COUNT <= self.step_count < self._next_replacement_count:
+            self._next_fit_count = 0
+
     def get_skip_position(self, stream: int) -> int | None:
         """Return the index of the last step of `stream`, unless the maps need its next step as a sample."""
         is_fitted = len(self.columns[0].axis_map.samples) >= MIN_SKIP_SAMPLE_COUNT

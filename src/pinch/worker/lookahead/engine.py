@@ -140,7 +140,9 @@ class Lookahead:
             for track in space_tracks.tracks.values():
                 if track.cursors:
                     self._changed_tracks[track] = None
-                    explained_numbers.update([visit.read_number] * track.history.is_explained(visit))
+                    explained_numbers.update(
+                        [visit.read_number] * track.history.get_last_step(visit).is_explained
+                    )
                 if track.needs_cursor and track.miss not in old_misses:
                     self._missed_tracks.pop(track, None)
                     self._missed_tracks[track] = self._unchecked_tracks[track] = None

@@ -19,12 +19,12 @@ OB_TYPE, OB_SIZE, OB_ITEM = 8, 16, 24
 MA_KEYS = 32
 TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS = 32, 40, 168
 HAS_GC, IS_INT, IS_LIST, IS_TUPLE, IS_STR, IS_TYPE = 1 << 14, 1 << 24, 1 << 25, 1 << 26, 1 << 28, 1 << 31
-IS_DICT, HAS_MANAGED_DICT = 1 << 29, 1 << 4
+IS_DICT, HAS_MANAGED_DICT, IS_HEAP_TYPE = 1 << 29, 1 << 4, 1 << 9
 DIGIT_BITS = 30
 STR_STATE, COMPACT_ASCII, INTERNED = 32, 0b11 << 5, 0b11
 STR_TRAILER_BYTES = {80: 32, 64: 24}  # By the size of str: its fields that a compact ASCII string omits.
 PREHEADER_BYTES = 32  # An instance's pointer to its attributes precedes it.
-MAX_OBJECT_BYTES = 256
+MAX_OBJECT_BYTES, MAX_BUILTIN_BYTES = 256, 64  # A larger built-in object, such as a function, is no record.
 MAX_TUPLE_BYTES, MAX_INSTANCE_BYTES = 128, 64  # Of the part that is searched.
 MAX_BLOCK_BYTES = 320  # Of the part of a dictionary's or a list's storage that is searched.
 MAX_TEXT_BYTES = 512
@@ -75,7 +75,11 @@ def get_type(memory: ProcessMemory, address: int) -> Type | None:
         return Type(Kind.DICT, range(MA_KEYS, MA_KEYS + 2 * WORD_BYTES, WORD_BYTES))
     if size == OB_ITEM and not item_bytes and not flags & HAS_GC:
         return Type(Kind.SCALAR)
-    if flags & HAS_GC and size <= MAX_OBJECT_BYTES and not item_bytes:
+    if (
+        flags & HAS_GC
+        and size <= (MAX_OBJECT_BYTES if flags & IS_HEAP_TYPE else MAX_BUILTIN_BYTES)
+        and not item_bytes
+    ):
         if not flags & HAS_MANAGED_DICT:  # The words around it belong to other objects.
             return Type(Kind.CONTAINER, range(OB_SIZE, size, WORD_BYTES))
         return Type(Kind.CONTAINER, range(-PREHEADER_BYTES, max(size, MAX_INSTANCE_BYTES), WORD_BYTES))

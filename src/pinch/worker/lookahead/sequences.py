@@ -137,7 +137,8 @@ class Sequence(NamedTuple):
 
     def gather_items(self, indexes: Array) -> Array:
         if self.column is not None and len(indexes):
-            return self.read_items(range(indexes.min(), indexes.max() + 1)).take(indexes - indexes.min())
+            items: Array = self.read_items(range(indexes.min(), indexes.max() + 1))[indexes - indexes.min()]
+            return items
         addresses = self.address + indexes * self.stride
         offsets, dtype = addresses[:, None] % WORD_BYTES, np.dtype(self.encoding.dtype)
         words = self.memory.load_words(

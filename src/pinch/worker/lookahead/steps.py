@@ -13,6 +13,7 @@ MAX_STREAM_COUNT = 1024
 CONCURRENT_STEP_COUNT = 3  # In a space whose steps are read by several threads at once.
 MAX_MINOR_BYTES = 8 << 10
 MIN_PERIOD_COUNT = 3
+SCAN_STEP_COUNT = 8
 MIN_SPLIT_STEP_COUNT = 12  # Before that, steps that span two chunks look the same as two adjacent steps.
 
 
@@ -96,10 +97,17 @@ class StepHistory:
         )
         return list(itertools.islice(steps, count))[::-1]
 
-    def is_explained(self, visit: Visit) -> bool:
-        """Whether a cursor has matched the step of `visit`, which is the last one that was added."""
-        step = self._last_steps.get(visit.pid if self.space.merges_threads else visit.stream)
-        return step is not None and step.is_explained
+    def get_last_step(self, visit: Visit) -> Step:
+        """`visit` is the last one that was added."""
+        return self._last_steps[visit.pid if self.space.merges_threads else visit.stream]
+
+    def is_scanning(self, stream: int) -> bool:
+        """Whether the last steps ascend and leave such small gaps that no forecast would beat readahead."""
+        steps = self.list_steps(SCAN_STEP_COUNT, stream)
+        if not self.space.is_bytes or len(steps) < SCAN_STEP_COUNT:
+            return False
+        gaps = [second.box[0][0] - first.box[0][1] for first, second in itertools.pairwise(steps)]
+        return min(gaps) >= -self.space.tolerance and 4 * sum(gaps) < sum(step.length for step in steps)
 
     def list_streams(self) -> set[int]:
         return {step.stream for step in itertools.islice(reversed(self.steps), 2 * RECENT_STEP_COUNT)}

@@ -63,7 +63,9 @@ class Track:
 
     @property
     def can_search(self) -> bool:
-        return self.needs_cursor and bool(self.previous or self._get_patterns() or self.needs_names)
+        if not (self.miss and self.needs_cursor) or self.history.is_scanning(self.miss.stream):
+            return False
+        return bool(self.previous or self._get_patterns() or self.needs_names)
 
     @property
     def is_restarting_records(self) -> bool:
@@ -82,6 +84,9 @@ class Track:
         """If the visit begins a step, return the useful cursor that explains it."""
         step = self.history.add_visit(visit)
         if step is None:
+            for other in self.cursors if visit.is_missed else ():
+                if any(step is self.history.get_last_step(visit) for _, step in other.pairs):
+                    other.note_growth()
             return None
         self._patterns = None
         own = [
