@@ -367,7 +367,7 @@ def test_retained_chunks_are_released_when_the_reader_leaves_their_file():
     random_reads = read_large_file(sample_offsets(300 * MIB, 200), 20 * KIB)
     scan = [Read(path, 0, 40 * MIB, 0.1) for path in SUBJECTS[:2]]
     once, twice = (simulate(random_reads + scan * count, ["density"])[0] for count in (1, 2))
-    assert once.statistics["density.retention"].prefetched_blocks > 1000
+    assert once.statistics["density.region"].prefetched_blocks > 1000
     assert twice.fetched_blocks - once.fetched_blocks < 8 * MIB // (64 * KIB)
 
 

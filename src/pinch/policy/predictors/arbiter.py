@@ -5,9 +5,11 @@ from collections.abc import Hashable
 from weakref import WeakValueDictionary
 
 from pinch.model.access import Access, get_block_keys
-from pinch.policy.predictors.base import MAX_INITIAL_BLOCKS, Observation, Priority, Retention
+from pinch.policy.predictors.accounts import Accounts
+from pinch.policy.predictors.base import Observation, Priority, Retention
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import MAX_KIND_COUNT, get_target_key
+from pinch.policy.predictors.price import get_spare_price
 from pinch.policy.scheduler.plan import (
     CREDIT_PER_USED_BLOCK,
     PROVEN_BLOCKS,
@@ -17,12 +19,13 @@ from pinch.policy.scheduler.plan import (
 )
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.scheduler.tracker import NewBlocks
-from pinch.policy.scheduler.waste import SourceStatistics
 
-MIN_SOURCE_ACCURACY = 0.4
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MAX_IDLE_REQUEST_COUNT = 4
-FREE_WASTED_BLOCKS = 48
+MIN_ECONOMICAL_ACCURACY = 0.4
+MIN_STREAK = 4  # Random reads fall into any wide window now and then, but not so often in a row.
+MAX_STREAK_TABLE_COUNT = 1024
+DUPLICATE_CHECK_INTERVAL = 16  # In reads.
 PROBATION_GROWTH = 0.25
 PROBATION_BLOCKS = 256  # A plan of a wasteful source grows normally once it has predicted this many.
 SEARCH_SECONDS = 0.0003  # The CPU time of all predictors for a read that no plan explains.
@@ -40,6 +43,11 @@ class Arbiter:
         # For each file or array, the share of its recent reads that a known sequence has explained.
         self._coverages: OrderedDict[bytes, float] = OrderedDict()
         self._is_covered = False  # That share is high for the target of the last read.
+        self._accounts = Accounts(scheduler)
+        # For each stream and each file: how many of its last uncached reads a plan has matched, by its id().
+        self._stream_streaks: dict[int, dict[int, int]] = {}
+        self._file_streaks: dict[int, dict[int, int]] = {}
+        self._next_duplicate_check_index = 0
 
     @property
     def _is_link_busy(self) -> bool:
@@ -53,6 +61,10 @@ class Arbiter:
         self._is_covered = coverage > 1 / 2
         plans: list[Plan] = []
         reliable_plans: list[Plan] = []
+        best, best_wasted_count = None, 0  # The most accurate plan that the reader follows.
+        stream_streaks = self._stream_streaks.get(access.stream, {})
+        file_streaks = self._file_streaks.get(access.file.ordinal, {})
+        streaks: dict[int, int] = {}
         for plan in scheduler.find_plans(blocks.masks):
             if plan.prediction.stream not in (None, access.stream):
                 continue
@@ -63,22 +75,42 @@ class Arbiter:
                 if blocks.uncached_count and not plan.prediction.is_persistent:
                     scheduler.cancel_plan(plan)
             elif (match := scheduler.match_plan(plan, blocks, access.time)) is not None:
-                self._credit_plan(plan, *match, reliable_plans)
+                used_count, wasted_count, cached_balance = match
+                key = id(plan)
+                streaks[key] = 1 + max(stream_streaks.get(key, 0), file_streaks.get(key, 0))
+                if streaks[key] == 1:
+                    used_count *= plan.has_pinned_read or plan.prediction.priority != Priority.RUN_LENGTH
+                elif (
+                    streaks[key] >= MIN_STREAK
+                    and used_count
+                    and plan.has_explained_read
+                    and (best is None or plan.accuracy > best.accuracy)
+                ):
+                    best, best_wasted_count = plan, wasted_count
+                self._credit_plan(plan, used_count, wasted_count, cached_balance, reliable_plans)
                 plans.append(plan)
                 reliable_plans += [plan] * is_reliable(plan)
+        if best is not None:
+            self._accounts.reward_plan(best, best_wasted_count)
+        if blocks.uncached_count:
+            self._record_streaks(access, streaks)
         priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
         if priority == Priority.LOOKAHEAD:
             for plan in plans:
                 if plan.prediction.priority == Priority.REPLAY and plan.accuracy <= TRUSTED_ACCURACY:
                     scheduler.cancel_plan(plan)  # Popular blocks keep confirming a wrong alignment.
-        self._cancel_redundant_replays(plans)
+        if len(plans) > 1:
+            self._cancel_redundant_replays(plans)
         if not blocks.needs_fetch:  # Chance alignments and wide guesses would displace the memory tier.
             is_cached = not blocks.uncached_count
             return Observation(access, False, is_cached, plans, priority, False, blocks.is_on_disk)
         is_known = priority <= Priority.LOOKAHEAD or any(map(is_proven_trace, plans))
         self._coverages[target] = coverage + (is_known - coverage) / 16
         may_search = self._spend_search_time(blocks.is_absent, priority)
-        return Observation(access, blocks.is_absent, False, plans, priority, may_search, blocks.is_on_disk)
+        is_costly = blocks.is_absent or (best is not None and best.accuracy < MIN_ECONOMICAL_ACCURACY)
+        return Observation(
+            access, blocks.is_absent, False, plans, priority, may_search, blocks.is_on_disk, is_costly
+        )
 
     def accept_proposal(self, proposal: Prediction | Retention) -> bool:
         """Return whether the proposal is confident and funded, so that later predictors need not run."""
@@ -86,8 +118,10 @@ class Arbiter:
             keys = get_block_keys(self._file_id_base + proposal.ordinal, proposal.offset, proposal.length)
             if proposal.is_released:
                 self._scheduler.release_chunk(keys)
-            elif not self._is_covered:
+            else:
                 self._scheduler.retain_chunk(keys, proposal.source)
+                if get_spare_price(self._scheduler):  # The misses have paid for it.
+                    self._scheduler.statistics[proposal.source].earned_blocks += len(keys)
             return False
         if self._is_covered and self._is_link_busy and proposal.priority > Priority.LOOKAHEAD:
             return False
@@ -95,14 +129,21 @@ class Arbiter:
         is_weak_alignment = proposal.initial_accuracy < 1 and proposal.initial_blocks < PROVEN_BLOCKS
         if is_weak_alignment and self._search_balance_seconds < MAX_SEARCH_BALANCE_SECONDS / 2:
             return False
-        plan = self.start_plan(proposal)
         # Beside a known sequence, a guess has to explain other reads before it may fetch.
         is_guess = proposal.priority > Priority.LOOKAHEAD or proposal.initial_accuracy < 1
-        if self._is_covered and is_guess and proposal.priority != Priority.RUN_LENGTH:
-            plan.credit = 0
+        is_funded = not (self._is_covered and is_guess and proposal.priority != Priority.RUN_LENGTH)
+        if not (is_funded and self._accounts.is_funded(proposal)):
+            is_promising = proposal.is_confident or (
+                proposal.priority == Priority.REPLAY and not is_weak_alignment
+            )
+            if not (is_promising or self._accounts.get_account(proposal.source).trials.admit_attempt()):
+                return False
+        plan = self.start_plan(proposal, is_funded=is_funded)
         return proposal.is_confident and plan.credit > 0
 
-    def start_plan(self, prediction: Prediction, continued_plan: Plan | None = None) -> Plan:
+    def start_plan(
+        self, prediction: Prediction, continued_plan: Plan | None = None, is_funded: bool = True
+    ) -> Plan:
         """Replace the plan with the same key. The new plan inherits the credit of `continued_plan`."""
         scheduler = self._scheduler
         if (previous := self._plans.get(prediction.key)) is not None:
@@ -110,14 +151,12 @@ class Arbiter:
         plan = scheduler.start_plan(prediction, self._file_id_base)
         if prediction.key is not None:
             self._plans[prediction.key] = plan
-        accuracy = scheduler.statistics.get(prediction.source, SourceStatistics()).accuracy
         # What a plan has prefetched when the reader leaves it is wasted, so short-lived plans grow slowly.
-        plan.growth *= min(max(accuracy / TRUSTED_ACCURACY, 0.5), 1)
-        if accuracy < MIN_SOURCE_ACCURACY and not prediction.is_confident:
+        plan.growth *= min(max(scheduler.statistics[prediction.source].accuracy / TRUSTED_ACCURACY, 0.5), 1)
+        if not (is_funded and self._accounts.is_funded(prediction)):
             plan.credit = 0  # The plan is still followed, and earns credit if it is right.
-        free_blocks = 2 * MAX_INITIAL_BLOCKS if prediction.is_confident else FREE_WASTED_BLOCKS
-        if scheduler.is_wasteful(prediction.source, prediction.max_waste_ratio, free_blocks):
-            plan.credit, plan.growth = 0, PROBATION_GROWTH
+        if self._accounts.is_wasteful(prediction):
+            plan.growth = PROBATION_GROWTH
         if continued_plan is not None and continued_plan.accuracy > TRUSTED_ACCURACY:
             plan.credit = max(plan.credit, continued_plan.credit)
             plan.continue_counts(continued_plan)
@@ -126,16 +165,28 @@ class Arbiter:
     def cancel_plan(self, plan: Plan) -> None:
         self._scheduler.cancel_plan(plan)
 
+    def _record_streaks(self, access: Access, streaks: dict[int, int]) -> None:
+        if len(self._stream_streaks) + len(self._file_streaks) > MAX_STREAK_TABLE_COUNT:
+            self._stream_streaks, self._file_streaks = {}, {}
+        self._stream_streaks[access.stream] = self._file_streaks[access.file.ordinal] = streaks
+
     def _cancel_redundant_replays(self, plans: list[Plan]) -> None:
         """Of the plans that match one read, cancel duplicates, and this run's trace beside a forecast."""
         has_forecast = any(
             plan.prediction.priority == Priority.LOOKAHEAD and plan.is_proven for plan in plans
         )
         replays = [plan for plan in plans if plan.prediction.priority == Priority.REPLAY]
+        is_due = self._scheduler.access_index >= self._next_duplicate_check_index
+        if is_due and len(replays) > 1:
+            self._next_duplicate_check_index = self._scheduler.access_index + DUPLICATE_CHECK_INTERVAL
         for index, plan in enumerate(replays):
-            is_duplicate = plan.prediction.is_exhaustive and any(
-                other.is_active and other.prediction.is_exhaustive and other.has_same_entries(plan)
-                for other in replays[:index]
+            is_duplicate = (
+                is_due
+                and plan.prediction.is_exhaustive
+                and any(
+                    other.is_active and other.prediction.is_exhaustive and other.has_same_entries(plan)
+                    for other in replays[:index]
+                )
             )
             if is_duplicate or (has_forecast and not plan.prediction.knows_reuse):
                 self._scheduler.cancel_plan(plan)

@@ -38,6 +38,7 @@ class Observation(NamedTuple):
     priority: int  # Of the first plan that named all its uncached blocks and can be relied on.
     may_search: bool  # Recent searches for a pattern have repaid their CPU time.
     is_on_disk: bool = False  # A block had to be loaded from the disk tier.
+    is_costly: bool = False  # It is absent, or only plans that waste most of their blocks have named it.
 
 
 class Retention(NamedTuple):

@@ -7,8 +7,8 @@ from pinch.model.manifest import Manifest
 from pinch.model.protocol import TraceSummary
 from pinch.policy.predictors.arbiter import Arbiter
 from pinch.policy.predictors.base import Predictor
-from pinch.policy.predictors.chunk_density import ChunkDensityPredictor
-from pinch.policy.predictors.file_density import FileDensityPredictor
+from pinch.policy.predictors.density import DensityPredictor
+from pinch.policy.predictors.directory import DirectoryPredictor
 from pinch.policy.predictors.hint import HintPredictor
 from pinch.policy.predictors.history import History
 from pinch.policy.predictors.index import IndexPredictor
@@ -36,7 +36,7 @@ class Ensemble:
         predictor_names: Sequence[str],
     ) -> None:
         self._scheduler = scheduler
-        self._history = history = History(manifest, traces, scheduler)
+        self._history = history = History(manifest, traces, scheduler, file_id_base)
         self._arbiter = Arbiter(scheduler, file_id_base)
         self.hints = HintPredictor(manifest, self._arbiter)
         self.index = IndexPredictor(history, scheduler, self._arbiter)
@@ -52,7 +52,7 @@ class Ensemble:
 
     def forget_reads(self) -> None:
         """Free what was learned from the reads so far. Plans go on."""
-        for release in self._chunk_density.propose_releases(releases_all=True):
+        for release in self._density.propose_releases(releases_all=True):
             self._arbiter.accept_proposal(release)
         self._history.forget_reads()
         self.index.forget_reads()
@@ -62,7 +62,7 @@ class Ensemble:
 
     def _create_predictors(self) -> None:
         history = self._history
-        self._chunk_density = ChunkDensityPredictor(history)
+        self._density = DensityPredictor(history)
         predictors: list[tuple[str, Predictor]] = [
             ("replay", self._replay),
             ("lookahead", self.index),
@@ -70,8 +70,8 @@ class Ensemble:
             ("lookahead", self.table),
             ("shift", ShiftPredictor(history)),
             ("replay", SubstitutionPredictor(history)),
-            ("density", FileDensityPredictor(history)),
-            ("density", self._chunk_density),
+            ("density", DirectoryPredictor(history)),
+            ("density", self._density),
         ]
         self._predictors = [
             predictor
@@ -94,7 +94,7 @@ class Ensemble:
             return
         read = arbiter.score_plans(access, blocks)
         history.add_access(access)
-        for release in self._chunk_density.propose_releases():
+        for release in self._density.propose_releases():
             arbiter.accept_proposal(release)
         for predictor in self._predictors:
             try:

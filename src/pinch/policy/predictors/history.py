@@ -8,12 +8,14 @@ request, is what the analysis asked for.
 from collections import OrderedDict, deque
 from dataclasses import dataclass
 
-from pinch.model.access import Access
+from pinch.model.access import Access, Extent, get_block_keys
 from pinch.model.digest import BLOCK_SHIFT, CHUNK_BYTES, count_blocks
 from pinch.model.manifest import File, Manifest
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import MAX_KIND_COUNT, Family, get_family, get_kind
+from pinch.policy.predictors.price import get_miss_price
 from pinch.policy.predictors.traces import TraceLibrary
+from pinch.policy.scheduler.masks import split_keys
 from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
 
@@ -66,16 +68,18 @@ def get_run_kind(file: File) -> bytes | Family:
 class History:
     """Predictors only read it. A query of `manifest` raises PageMissingError, and starts loading the page."""
 
-    def __init__(self, manifest: Manifest, traces: TraceLibrary, scheduler: Scheduler) -> None:
+    def __init__(
+        self, manifest: Manifest, traces: TraceLibrary, scheduler: Scheduler, file_id_base: int
+    ) -> None:
         self.manifest = manifest
         self.traces = traces
         self.link = scheduler.link
         self.run: Run  # Of the last read.
         self.is_new_file = False  # The last read was the first of its file for a long time.
-        self.new_file_count = 0
         self.visits: deque[Visit] = deque()  # Of the last read's stream, newest first.
         self.all_visits: deque[Visit] = deque()
         self._scheduler = scheduler
+        self._file_id_base = file_id_base
         self._stream_visits: dict[int, deque[Visit]] = {}
         self._open_runs: OrderedDict[int, list[Run]] = OrderedDict()  # By ordinal, last extended first.
         self._kind_runs: OrderedDict[bytes | Family, deque[Run]] = OrderedDict()
@@ -89,12 +93,22 @@ class History:
         return self._scheduler.stream_count
 
     @property
-    def max_plan_blocks(self) -> int:
-        return self._scheduler.max_plan_blocks
+    def max_retained_blocks(self) -> int:
+        return self._scheduler.max_retained_blocks
 
-    @property
-    def max_retained_chunk_count(self) -> int:
-        return self._scheduler.max_retained_chunk_count
+    def count_pinned_blocks(self) -> int:
+        return sum(plan.pinned_count for plan in self._scheduler.plans)
+
+    def get_miss_price(self, read_bytes: int = CHUNK_BYTES) -> float:
+        return get_miss_price(self._scheduler, read_bytes)
+
+    def is_in_memory(self, extent: Extent) -> bool:
+        """Whether all blocks of `extent` are in the memory tier or on their way to it."""
+        keys, cache = (
+            get_block_keys(self._file_id_base + extent[0].ordinal, *extent[1:]),
+            self._scheduler.cache,
+        )
+        return not any(mask & ~cache.get_chunk(chunk_id).memory.mask for chunk_id, mask in split_keys(keys))
 
     def is_funded(self, prediction: Prediction) -> bool:
         """Whether the plan that follows `prediction` may prefetch."""
@@ -108,10 +122,6 @@ class History:
     def get_kind_runs(self, file: File) -> deque[Run]:
         """Return the last runs in files of this kind."""
         return self._kind_runs.get(get_run_kind(file), deque())
-
-    def is_read_whole(self, file: File) -> bool:
-        """Whether a recent run has covered a whole file of this kind."""
-        return any(run.is_whole_file for run in self.get_kind_runs(file))
 
     def forget_reads(self) -> None:
         self.visits, self.all_visits, self._stream_visits = deque(), deque(), {}
@@ -146,7 +156,6 @@ class History:
     def add_access(self, access: Access) -> None:
         file, end, access_index = access.file, access.offset + access.length, self.access_index
         self.is_new_file = file.ordinal not in self._open_runs
-        self.new_file_count += self.is_new_file
         open_runs = touch_entry(self._open_runs, file.ordinal, list, 4 * MAX_FILE_COUNT)
         first_block = access.offset >> BLOCK_SHIFT
         for run in open_runs:

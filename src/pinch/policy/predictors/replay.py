@@ -19,11 +19,12 @@ from pinch.model.access import Access, Extent
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT
 from pinch.model.protocol import TraceSummary
 from pinch.model.trace import Segment
+from pinch.policy.predictors.backoff import Backoff
 from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
 from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.traces import LIVE_RUN_ID, Position
-from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, TRUSTED_ACCURACY, Prediction
+from pinch.policy.scheduler.plan import TRUSTED_ACCURACY, Prediction
 from pinch.policy.scheduler.tracker import MAX_STREAM_COUNT
 
 SPARE_PLAN_COUNT = 4
@@ -44,7 +45,8 @@ Reads = deque[tuple[bytes, int]]  # path, offset of the block
 @dataclass(slots=True)
 class Reader:
     reads: Reads = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
-    unfollowed_count: int = 0  # Its reads since the last that a plan for one stream predicted.
+    # Searches back off while it does not wait. What a pattern has prefetched says little about a trace.
+    searches: Backoff = field(default_factory=lambda: Backoff(HISTORY_LENGTH, 4 * REORDER_COUNT))
 
 
 @dataclass(slots=True, eq=False)
@@ -93,35 +95,26 @@ class ReplayPredictor:
         cursors = [
             self._cursors[plan.prediction.key] for plan in read.plans if plan.prediction.key in self._cursors
         ]
-        reader.unfollowed_count += 1
         for cursor in cursors:
             cursor.last_access_index, cursor.is_used = history.access_index, True
             if cursor.stream is not None:
                 advance_cursor(cursor, access.offset)
-        if any(
-            plan.prediction.stream is not None and plan.accuracy > TRUSTED_ACCURACY for plan in read.plans
-        ):
-            reader.unfollowed_count = 0
         if not read.is_cached:
             traces.record_source(cursors[0].start.run_id if cursors else None)
         if read.may_search and read.priority not in (Priority.HINT, Priority.LOOKAHEAD):
-            # What a pattern has prefetched says little about the position in a trace.
-            is_lost = not cursors and (
-                read.is_absent or read.priority > Priority.SHIFT or self._is_due(reader)
+            is_lost = not cursors
+            is_unfollowed = history.stream_count > 1 and not any(
+                plan.prediction.stream is not None and plan.accuracy > TRUSTED_ACCURACY for plan in read.plans
             )
-            is_unfollowed = history.stream_count > 1 and reader.unfollowed_count > 0
-            if is_lost or (is_unfollowed and (read.is_absent or self._is_due(reader))):
+            if read.is_absent or not (is_lost or is_unfollowed):
+                reader.searches.record_success()
+            if (is_lost or is_unfollowed) and reader.searches.admit_attempt():
                 yield from self._align(access, reader, is_lost)
         # The pieces of one read always agree with those of another, and are no evidence of a sequence.
         if history.run.access_count % PIECES_PER_HISTORY_ITEM == 1:
             for reads in (self._reads, reader.reads):
                 reads.append((access.file.path, access.offset - access.offset % BLOCK_BYTES))
             self._read_starts.append((traces.closed_segment_count, len(traces.open_segment)))
-
-    def _is_due(self, reader: Reader) -> bool:
-        """Back off exponentially from searches for a reader that is not waiting."""
-        count = reader.unfollowed_count
-        return count > MIN_CONFIDENT_SCORE and (count.bit_count() == 1 or count % (4 * REORDER_COUNT) == 0)
 
     def _align(self, access: Access, reader: Reader, is_lost: bool) -> Proposals:
         """Follow the recorded stream whose reads `reader` has made, and if `is_lost`, all streams."""
@@ -205,8 +198,6 @@ class ReplayPredictor:
                 if len(table) > MAX_STREAM_COUNT:
                     del table[min(table, key=lambda key: table[key].last_access_index)]  # type: ignore
         self._cursors[key] = cursor
-        # A later pass of this run may read a subset of an earlier one.
-        discount = history.link.waste_discount if position.run_id == history.traces.run_id else 1
         return Prediction(
             "replay" if stream is None else "replay.stream",
             Priority.REPLAY,
@@ -218,12 +209,12 @@ class ReplayPredictor:
             knows_reuse=position.run_id != history.traces.run_id,  # This run's trace grows.
             may_omit_hits=True,
             is_open_ended=position.run_id not in self._same_command_run_ids,
+            count_agreed_blocks=lambda: history.traces.count_agreed_blocks(position) if stream is None else 0,
             min_reorder_count=REORDER_COUNT if stream is None else 3,
             initial_accuracy=1
             if is_certain
             else 0.5,  # A plan that few reads agree with has to earn its trust.
-            max_waste_ratio=MAX_WASTE_RATIO * discount if stream is None else math.inf,
-            waste_penalty=CREDIT_PER_USED_BLOCK / discount,
+            max_waste_ratio=MAX_WASTE_RATIO if stream is None else math.inf,
         )
 
     def _choose_key(self, position: Position) -> object:

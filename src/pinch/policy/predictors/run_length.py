@@ -28,7 +28,7 @@ class RunLengthPredictor:
         if run.end >= size or read.is_cached:
             return
         if is_start_of_whole_read(access.offset, access.length, size):
-            yield from predict_rest("run-length.file", run, size - run.end)
+            yield from self._predict_rest("run-length.file", run, size - run.end)
             return
         if any(plan.prediction.key is run and plan.head < plan.end for plan in read.plans):
             return
@@ -43,34 +43,38 @@ class RunLengthPredictor:
         if len(longer) >= MIN_PROBABILITY * len(comparable) > 0:
             # Too short a guess costs a round trip, too long a guess only some link time.
             length = min(longer[len(longer) * 3 // 4], longer[(len(longer) - 1) // 2] + CHUNK_BYTES // 2)
-            yield from predict_rest("run-length.extent", run, length - run.length)
+            yield from self._predict_rest("run-length.extent", run, length - run.length)
         elif comparable or (run.access_count == 1 and access.length < SPLIT_READ_BYTES):
             return
         elif len(lengths) > 1 and run.length < 2 * max(lengths) - BLOCK_BYTES:  # Probably two adjacent runs.
-            yield from predict_rest("run-length.extent", run, 2 * max(lengths) - run.length)
+            yield from self._predict_rest("run-length.extent", run, 2 * max(lengths) - run.length)
         elif run.start == 0 and size <= 2 * CHUNK_BYTES:
-            yield from predict_rest("run-length.scan", run, remaining)
+            yield from self._predict_rest("run-length.scan", run, remaining)
         else:
             blocks = max(count_blocks(run.length), MIN_READAHEAD_BLOCKS)
             max_blocks = MAX_INITIAL_BLOCKS // max(len(runs) - len(earlier), 2)
-            yield from predict_rest(
+            yield from self._predict_rest(
                 "run-length.scan", run, remaining, min(blocks, max_blocks), is_open_ended=True
             )
 
-
-def predict_rest(
-    source: str, run: Run, length: int, max_blocks: int = MAX_INITIAL_BLOCKS, is_open_ended: bool = False
-) -> Proposals:
-    """Predict `length` bytes after `run`, without the block in which it ends."""
-    start, blocks = count_blocks(run.end) * BLOCK_BYTES, min(count_blocks(length) + 1, max_blocks)
-    if start < run.end + length:
-        extents = iter([(run.file, start, run.end + length - start)])
-        yield Prediction(
-            source,
-            Priority.RUN_LENGTH,
-            extents,
-            blocks,
-            key=run,
-            min_window_blocks=blocks,
-            is_open_ended=is_open_ended,
-        )
+    def _predict_rest(
+        self,
+        source: str,
+        run: Run,
+        length: int,
+        max_blocks: int = MAX_INITIAL_BLOCKS,
+        is_open_ended: bool = False,
+    ) -> Proposals:
+        """Predict `length` bytes after `run`, without the block in which it ends."""
+        start, blocks = count_blocks(run.end) * BLOCK_BYTES, min(count_blocks(length) + 1, max_blocks)
+        extent = run.file, start, min(run.end + length, run.file.entry.size) - start
+        if extent[2] > 0 and not (extent[2] <= CHUNK_BYTES and self._history.is_in_memory(extent)):
+            yield Prediction(
+                source,
+                Priority.RUN_LENGTH,
+                iter([extent]),
+                blocks,
+                key=run,
+                min_window_blocks=blocks,
+                is_open_ended=is_open_ended,
+            )

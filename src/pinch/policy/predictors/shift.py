@@ -14,6 +14,7 @@ from pinch.model.access import Extent
 from pinch.model.digest import BLOCK_BYTES, count_blocks
 from pinch.model.manifest import MAX_FILE_BYTES, File
 from pinch.policy.inference.shifts import MIN_CONFIDENT_COUNT, Shift, find_shift
+from pinch.policy.predictors.backoff import Backoff
 from pinch.policy.predictors.base import MAX_INITIAL_BLOCKS, Observation, Priority, Proposals, wait_for_pages
 from pinch.policy.predictors.history import MAX_WHOLE_FILE_BYTES, TOLERANCE_BYTES, History, Visit
 from pinch.policy.predictors.paths import format_key, get_family, get_kind, parse_cell, split_path
@@ -21,8 +22,12 @@ from pinch.policy.predictors.steps import StepFitter, is_paged, predict_jittered
 from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Prediction
 
 MAX_SEARCHED_VISIT_COUNT = 1024
+QUICK_VISIT_COUNT = 48  # Most searches end here once EAGER_SEARCH_COUNT in a row have failed.
+EAGER_SEARCH_COUNT = 32
+MAX_SEARCH_INTERVAL = 16
 MAX_UNORDERED_VISIT_COUNT = 256
 UNCONFIRMED_VISIT_COUNT = 6
+MAX_REORDERED_LAG = 4
 FILE_SPACING = 4 * MAX_FILE_BYTES  # Between the positions of files with consecutive ordinals.
 
 
@@ -129,21 +134,33 @@ class ShiftPredictor:
     def __init__(self, history: History) -> None:
         self._history = history
         self._step_fitter = StepFitter()
+        self._thorough_searches = Backoff(EAGER_SEARCH_COUNT, MAX_SEARCH_INTERVAL)
 
     def propose_plans(self, read: Observation) -> Proposals:
-        history, file = self._history, read.access.file
         own_plans = [plan for plan in read.plans if plan.prediction.priority == Priority.SHIFT]
         # A young plan misses for lack of credit. An older one has drifted from the reader.
         is_following = any(
             plan.has_explained_read and plan.head < plan.prediction.min_reorder_count for plan in own_plans
         )
-        if not (read.is_absent and read.may_search) or is_following:
+        if not (read.is_costly and read.may_search) or is_following:
             return
-        if not own_plans and (prediction := self._predict_cells(file)):
+        is_thorough = self._thorough_searches.admit_attempt()
+        if not (is_thorough or read.is_absent):  # A wider plan hides the misses.
+            return
+        for prediction in self._search_visits(read, bool(own_plans), is_thorough):
+            if prediction.is_confident:
+                self._thorough_searches.record_success()
+            yield prediction
+
+    def _search_visits(self, read: Observation, has_plan: bool, is_thorough: bool) -> Iterator[Prediction]:
+        history, file = self._history, read.access.file
+        if not has_plan and (prediction := self._predict_cells(file)):
             yield prediction
             if prediction.is_confident:
                 return
-        visits = list(itertools.islice(history.visits, MAX_SEARCHED_VISIT_COUNT))
+        visits = list(
+            itertools.islice(history.visits, MAX_SEARCHED_VISIT_COUNT if is_thorough else QUICK_VISIT_COUNT)
+        )
         file_visits = [visit for visit in visits if visit.file.ordinal == file.ordinal]
         key = Priority.SHIFT, read.access.stream, get_kind(file.path)
         steps = self._step_fitter.predict_passes(file_visits)
@@ -186,6 +203,9 @@ class ShiftPredictor:
             itertools.cycle(rounds.template), max(lag * is_confident, UNCONFIRMED_VISIT_COUNT)
         )
         blocks = min(sum(count_blocks(visit.end - visit.start) + 1 for visit in visits), MAX_INITIAL_BLOCKS)
+        # In a scan, an inexact distance moves blocks between rounds. Otherwise a skipped entry is not read.
+        first = rounds.template[0]
+        is_adjacent = not rounds.file_shift and abs(rounds.distance) <= first.end - first.start + BLOCK_BYTES
         return Prediction(
             "shift.files" if rounds.file_shift else "shift.rounds" if rounds.visit_count else "shift.scan",
             Priority.SHIFT,
@@ -194,7 +214,7 @@ class ShiftPredictor:
             key,
             is_confident=is_confident,
             is_open_ended=rounds.visit_count is None,
-            min_reorder_count=2 * lag + 1,  # In a scan, an inexact distance moves blocks between rounds.
+            min_reorder_count=2 * (lag if is_adjacent else min(lag, MAX_REORDERED_LAG)) + 1,
             min_window_blocks=blocks,
             waste_penalty=CREDIT_PER_USED_BLOCK if rounds.file_shift else 1,
         )

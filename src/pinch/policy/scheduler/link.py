@@ -1,5 +1,6 @@
 """Estimates of the link, from the transfers that it has completed."""
 
+import math
 from collections import deque
 
 from pinch.model.digest import BLOCK_BYTES
@@ -16,6 +17,8 @@ SAMPLE_SECONDS = 0.1
 # With less in flight, the delivery rate shows the reader's pace and not the link's.
 SATURATING_BLOCKS = 96
 LATENCY_WINDOW_COUNT = 32
+PRIOR_SECONDS = 0.02
+DECAY_SECONDS = 0.5
 SPARE_BLOCKS_PER_DISCOUNT = 16
 MAX_WASTE_DISCOUNT = 8
 
@@ -30,6 +33,10 @@ class LinkEstimate:
         self.is_cluster_quiet = False
         self._latencies: deque[float] = deque(maxlen=LATENCY_WINDOW_COUNT)
         self._rates = deque([INITIAL_BLOCKS_PER_SECOND], maxlen=8)
+        # Decaying sums over the times with a queue, however short. They start with the initial guess.
+        self._queued_seconds = PRIOR_SECONDS
+        self._queued_blocks = PRIOR_SECONDS * INITIAL_BLOCKS_PER_SECOND
+        self._last_transfer_time = 0.0
         self._sample_start: float | None = None
         self._sample_blocks = 0
         self._measured_rate = 0.0
@@ -38,6 +45,11 @@ class LinkEstimate:
     def round_trip_blocks(self) -> float:
         """The blocks that the link delivers in one round trip: what avoiding one miss is worth."""
         return self.round_trip_seconds * self.blocks_per_second
+
+    @property
+    def delivered_round_trip_blocks(self) -> float:
+        """Like `round_trip_blocks`, at the mean rate that bursts have reached instead of the highest."""
+        return self.round_trip_seconds * self._queued_blocks / self._queued_seconds
 
     @property
     def min_round_trip_blocks(self) -> float:
@@ -76,8 +88,13 @@ class LinkEstimate:
             self._sample_start, self._sample_blocks = now, 0
         else:
             self._sample_blocks += block_count
+            seconds = now - self._last_transfer_time
+            decay = math.exp(-seconds / DECAY_SECONDS)
+            self._queued_seconds = self._queued_seconds * decay + seconds
+            self._queued_blocks = self._queued_blocks * decay + block_count
             if now - self._sample_start >= SAMPLE_SECONDS:
                 self._rates.append(self._sample_blocks / (now - self._sample_start))
                 self.blocks_per_second = max(self._rates)
                 self._measured_rate += (self._rates[-1] - self._measured_rate) / 4
                 self._sample_start, self._sample_blocks = now, 0
+        self._last_transfer_time = now

@@ -7,9 +7,6 @@ from pinch.policy.scheduler.prefetcher import Prefetcher
 from pinch.policy.scheduler.tracker import BATCH_BLOCKS, PlanTracker
 from pinch.policy.scheduler.waste import SourceStatistics
 
-MAX_QUEUED_CHUNK_COUNT = 4
-IDLE_LINK_SHARE = 0.5
-
 
 class RetentionQueue:
     def __init__(self, tracker: PlanTracker, prefetcher: Prefetcher) -> None:
@@ -27,8 +24,6 @@ class RetentionQueue:
         self._cache.retained_chunk_ids.add(chunk_id)
         tracker.mark_outdated(chunk_id, mask)
         self._queue[chunk_id] = mask, tracker.statistics.setdefault(source, SourceStatistics())
-        if len(self._queue) > MAX_QUEUED_CHUNK_COUNT:
-            self._queue.popitem(last=False)
 
     def release_chunk(self, keys: range) -> None:
         [(chunk_id, mask)] = split_keys(keys)
@@ -42,7 +37,7 @@ class RetentionQueue:
         if not queue:
             return
         count = min(
-            int(prefetcher.link.round_trip_blocks * IDLE_LINK_SHARE) + BATCH_BLOCKS - cache.in_flight_count,
+            int(prefetcher.link.delivered_round_trip_blocks) + BATCH_BLOCKS - cache.in_flight_count,
             prefetcher.available_count,
         )
         if cache.free_target:

@@ -70,12 +70,11 @@ class Scheduler:
         return self._waste_limit.unused_bytes
 
     @property
-    def max_retained_chunk_count(self) -> int:
-        """The slots that neither transfers nor blocks that were read repeatedly need, in chunks."""
+    def max_retained_blocks(self) -> int:
+        """The slots that neither transfers nor blocks that were read repeatedly need."""
         reserve = self._recent_count + max(self.cache.free_target, self._budget.max_request_blocks)
-        reserve += sum(plan.pinned_count for plan in self.plans)
         reserve += REUSE_RESERVE_MULTIPLE * self.cache.frequent_count
-        return max(self.cache.capacity - reserve, 0) // BLOCKS_PER_CHUNK
+        return max(self.cache.capacity - reserve, 0)
 
     @property
     def max_plan_blocks(self) -> int:

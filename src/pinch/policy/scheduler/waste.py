@@ -15,10 +15,16 @@ class SourceStatistics:
 
     prefetched_blocks: int = 0
     used_blocks: int = 0
+    earned_blocks: int = 0  # The price of the misses that it has avoided on a quiet cluster.
     accuracy: float = 1.0  # Of the initial windows of its last few plans, prefetched or not.
     dropped_blocks: int = 0  # Evicted from both tiers before any read.
     # Its hits outnumber the run's recent misses until WasteLimit has counted this many misses.
     max_miss_count: int = 0
+
+    def cancel_debt(self, free_count: int) -> None:
+        """Let the source prefetch `free_count` blocks without a charge, whatever it has wasted."""
+        debt = self.prefetched_blocks - 2 * self.used_blocks
+        self.earned_blocks = max(self.earned_blocks, debt + free_count)
 
 
 def locate_chunk_bit(chunk_id: int) -> tuple[int, int]:
@@ -77,10 +83,11 @@ class WasteLimit:
 
     def admit_prefetch(self, chunk_id: int, count: int, source: SourceStatistics, is_widening: bool) -> int:
         """Charge up to `count` blocks, and return how many. A widening source does not expect their read."""
+        paid_count = source.used_blocks + source.earned_blocks  # It may waste as many without a charge.
         if is_widening:
-            free_count = min(max(2 * source.used_blocks - source.prefetched_blocks + 1, 0), count)
+            free_count = min(max(paid_count + source.used_blocks - source.prefetched_blocks + 1, 0), count)
         else:
-            free_count = count if source.dropped_blocks <= source.used_blocks else 0
+            free_count = count if source.dropped_blocks <= paid_count else 0
         charged_count = count - free_count
         if charged_count and self._dropped_chunks:
             # A stream ahead of a sparse reader drops most blocks, but fetches each once and avoids misses.

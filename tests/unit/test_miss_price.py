@@ -1,0 +1,111 @@
+"""Only on a quiet cluster does prefetch spend the bytes of a round trip to avoid a miss."""
+
+import random
+
+import pytest
+
+from pinch.model.digest import BLOCK_BYTES
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read, create_manifest
+
+KIB, MIB = 1 << 10, 1 << 20
+MANIFEST = create_manifest({b"small.bin": 100 * MIB, b"a.bin": 600 * MIB, b"b.bin": 600 * MIB})
+BUDGET = divide_budget(128 * MIB, 32 * MIB)
+
+
+def create_simulation(is_quiet=True, link="wan", **options):
+    simulation = Simulation(MANIFEST, BUDGET, PROFILES[link], **options)
+    simulation.scheduler.link.min_round_trip_seconds = PROFILES[link].round_trip_seconds
+    simulation.scheduler.link.is_cluster_quiet = is_quiet
+    return simulation
+
+
+def draw_reads(path, stop, count, length, seed=0):
+    return [
+        Read(path, offset, length, 0.003)
+        for offset in random.Random(seed).sample(range(stop - length), count)
+    ]
+
+
+def draw_passes(pass_count, count, length):
+    return [
+        read
+        for seed in range(pass_count)
+        for read in sorted(draw_reads(b"a.bin", 600 * MIB, count, length, seed))
+    ]
+
+
+def test_file_that_fits_is_fetched_once_its_misses_have_paid_for_it():
+    reads = draw_reads(b"small.bin", 100 * MIB, 300, 4 * KIB)
+    quiet, busy = create_simulation().run(reads), create_simulation(is_quiet=False).run(reads[:100])
+    assert quiet.stall_seconds < 1
+    assert quiet.fetched_blocks <= 1.1 * 100 * MIB / BLOCK_BYTES
+    assert busy.fetched_blocks < 3 * busy.distinct_blocks
+
+
+def test_few_misses_buy_nothing():
+    result = create_simulation().run(draw_reads(b"small.bin", 100 * MIB, 7, 4 * KIB))
+    assert result.fetched_blocks < 100
+
+
+def test_later_sparse_passes_are_streamed_only_on_a_quiet_cluster():
+    reads = draw_passes(3, 600, 60 * KIB)
+    demand_only = create_simulation(predictor_names=()).run(reads)
+    assert create_simulation().run(reads).stall_seconds < demand_only.stall_seconds / 6
+    assert create_simulation(is_quiet=False).run(reads).fetched_blocks < 5 * demand_only.fetched_blocks
+
+
+def test_dense_scan_after_wasteful_sparse_passes_is_predicted_on_a_busy_cluster():
+    sparse = draw_passes(4, 600, 4 * KIB)
+    scan = [Read(b"a.bin", index * 256 * KIB, 256 * KIB, 0.002) for index in range(1000)]
+    simulation = create_simulation(is_quiet=False)
+    sparse_miss_count = simulation.run(sparse).miss_count
+    assert simulation.run(scan).miss_count - sparse_miss_count < len(scan) / 10
+
+
+def test_sparse_pass_after_a_dense_one_is_predicted():
+    dense = [
+        Read(path, index * 384 * KIB, 256 * KIB, 0.002)
+        for path in (b"a.bin", b"b.bin")
+        for index in range(400)
+    ]
+    generator = random.Random(0)
+    conditions = [generator.randrange(3) for _ in dense]
+    sparse = [
+        read
+        for condition in range(3)
+        for read, other in zip(dense, conditions, strict=True)
+        if other == condition
+    ]
+    assert create_simulation().run(dense + sparse).miss_count < len(sparse) / 8
+
+
+@pytest.mark.parametrize("link", PROFILES)
+@pytest.mark.parametrize(
+    "reads",
+    [
+        draw_passes(4, 60, 60 * KIB),
+        draw_passes(2, 150, 60 * KIB),
+        draw_reads(b"a.bin", 600 * MIB, 400, 4 * KIB),
+    ],
+    ids=["sparse passes", "denser passes", "random"],
+)
+def test_price_makes_no_run_slower_than_without_prefetch(reads, link):
+    demand_only = create_simulation(link=link, predictor_names=()).run(reads)
+    assert create_simulation(link=link).run(reads).stall_seconds <= 1.05 * demand_only.stall_seconds
+
+
+def test_unrelated_trace_of_the_same_file_starts_few_plans(monkeypatch):
+    earlier = create_simulation(predictor_names=()).run(draw_passes(4, 1000, 60 * KIB))
+    simulation = create_simulation(earlier_runs=[earlier])
+    start_plan, sources = simulation.scheduler.start_plan, []
+
+    def record_plan(prediction, file_id_base):
+        sources.append(prediction.source)
+        return start_plan(prediction, file_id_base)
+
+    monkeypatch.setattr(simulation.scheduler, "start_plan", record_plan)
+    simulation.run([Read(b"a.bin", index * 128 * KIB, 128 * KIB, 0.001) for index in range(2000)])
+    assert sources.count("replay") < 50
