@@ -126,7 +126,7 @@ def execute_instructions(scheduler, is_written=True):
         for instruction in instructions:
             if isinstance(instruction, Fetch):
                 scheduler.complete_blocks(instruction.keys, len(instruction.keys) * BLOCK_BYTES)
-            elif isinstance(instruction, Spill):
+            elif isinstance(instruction, Spill) and is_written is not None:
                 scheduler.complete_spill(instruction.keys, is_written)
 
 
@@ -162,6 +162,13 @@ def test_memory_tier_keeps_the_blocks_if_a_buffered_disk_tier_fails():
     scan_blocks(scheduler, 320, is_written=False)
     scheduler.cache.spill_all_blocks()
     assert scheduler.cache.memory_block_count >= 300
+
+
+def test_demands_proceed_while_a_buffered_disk_tier_hangs():
+    scheduler = create_buffered_scheduler()
+    scan_blocks(scheduler, 2 * scheduler.cache.slot_count // 4 * 4, is_written=None)
+    scheduler.cache.spill_all_blocks()
+    assert scheduler.cache.available_count > scheduler.cache.slot_count // 4
 
 
 def test_both_tiers_hold_a_working_set_beyond_a_buffered_disk_tier():

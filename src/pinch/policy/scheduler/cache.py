@@ -259,7 +259,9 @@ class Cache:
         self.peak_slot_count = max(self.peak_slot_count, self.memory_block_count + self._disk.used_count)
         count = self.free_target - self.memory.free_count - self.spilling_count
         # A buffered disk tier serves hits too, so while it has room, only pinned blocks stay in memory.
-        early_count = min(self.evictable.block_count, len(self._disk)) * self.is_disk_buffered
+        early_count = (
+            min(self.evictable.block_count, self._count_early_spills()) if self.is_disk_buffered else 0
+        )
         if max(count, early_count) < max(min(self.free_target // 4, SPILL_BATCH_BLOCKS), 1):
             return
         count, is_kept = max(count, early_count), early_count > count or not is_future_known()
@@ -283,7 +285,7 @@ class Cache:
         for chunk in list(self.chunks.values()) if self._disk or self._copies.block_count else ():
             if mask := chunk.memory.mask & ~(chunk.in_flight | chunk.spilling):
                 copies = mask & chunk.disk.mask
-                spilled = take_blocks(mask ^ copies, len(self._disk))
+                spilled = take_blocks(mask ^ copies, self._count_early_spills())
                 if evictable := (copies | spilled) & ~chunk.pinned:
                     self.evictable.remove_blocks(chunk.id, evictable)
                 if copies:
@@ -350,6 +352,10 @@ class Cache:
         self._start_spill(chunk, spilled := take_blocks(useful, len(self._disk)))
         if mask != spilled:
             self._drop_blocks(chunk, mask ^ spilled)
+
+    def _count_early_spills(self) -> int:
+        """A slot that is being written cannot be reused, so a slow or hung disk may hold only half."""
+        return max(min(len(self._disk), self.memory.slot_count // 2 - self.spilling_count), 0)
 
     def _start_spill(self, chunk: ChunkState, mask: int) -> None:
         if count := mask.bit_count():
