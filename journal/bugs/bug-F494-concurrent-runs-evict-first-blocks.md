@@ -4,6 +4,8 @@
 
 **Cause, by reading.** In `Lane._claim_segment`, each run finds that a newer one holds everything, starts a generation and evicts the other's blocks. The cache ends with late blocks, which the rerun evicts before it reaches them.
 
-**Open, not attempted.** The expected failure is `tests/unit/test_shared_store.py::test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache`.
+**Fix.** Each lane records its generation, and a run bypasses the store rather than evict the segments of a newer run that has not ended.
+
+**Test.** `tests/unit/test_shared_store.py::test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache`.
 
 Any tester, reviewer or developer that this file credits was a model.

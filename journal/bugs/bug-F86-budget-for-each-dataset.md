@@ -44,9 +44,9 @@ Any fixed bound fails in that way for more datasets than it holds, so it was not
 
 ## Proof
 
-**Open: a tier at its minimum.** A session cannot release its root page, which it needs to find any other, nor the exact sets of `--max-fetch`. With its tasks, that measured about 0.3 MiB. The tier pays until it has only
+**A tier at its minimum.** A session cannot release its root page, which it needs to find any other, nor the exact sets of `--max-fetch`. With its tasks, that measured about 0.3 MiB. The tier pays until it has only
 the slots that reads need. Beyond that, the only remedy is to refuse a further dataset in the middle of a run that earlier releases completed.
 
-The expected failure is `test_state_of_very_many_datasets_fits_the_budget`.
+That refusal is now in force, since the budget comes first. The test is `integration/test_many_datasets.py::test_datasets_whose_state_exceeds_the_budget_are_refused`.
 
 Any tester, reviewer or developer that this file credits was a model.

@@ -38,7 +38,7 @@ that begins between the probe and the reservation's end is waited for.
 **Tests.** In `integration/test_scratch_faults.py`: `test_doctor_ends_while_the_scratch_disk_hangs`, `test_plan_ends_while_the_scratch_disk_hangs` and
 `test_shared_agent_starts_while_its_scratch_disk_hangs`.
 
-**Open.** With the disk frozen just before the reservation, a run waits until it is thawed. The expected failure is `test_run_starts_if_its_scratch_disk_hangs_during_the_reservation`.
+**Closed.** No budget is reserved any more, and the file is created within the timeout ([cache-design.md](../cache-design.md)). The test is `test_run_starts_if_its_scratch_disk_hangs_after_a_first_file`.
 
 ## Attempts
 

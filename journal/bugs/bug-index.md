@@ -13,17 +13,15 @@ Unless a row says otherwise, its test is an expected failure.
 
 | Bug | What remains | Test |
 | --- | --- | --- |
-| K14 | A very fast allocation is killed before the cache shrinks. In 256 MiB, a run that has read little has [about 20 MiB less room](../prefetch-regression.md#memory) than in 0.2.0 | `integration/test_worker_limits::test_cache_yields_to_a_very_fast_allocation`, `integration/test_memory_pressure::test_allocation_fits_a_small_worker_without_the_agent_reacting` |
-| K18 | A run hangs if its scratch disk hangs during the reservation of its budget | `integration/test_scratch_faults::test_run_starts_if_its_scratch_disk_hangs_during_the_reservation` |
+| K14 | In 256 MiB, a run that has read under 20 MiB has [up to 20 MiB less room](../cache-design.md#memory) than in 0.2.0, and a very fast allocation can outrun a full memory tier | `integration/test_memory_pressure::test_allocation_fits_a_small_worker_without_the_agent_reacting` |
 | K28 | Refetches are announced, but have no bound | `integration/test_worker_limits::test_max_fetch_bounds_refetches` |
 | K32 | A run is refused as identical although a file whose path it computes has changed | `integration/test_identical_runs::test_run_with_an_input_that_no_argument_names_is_admitted` |
-| F86 | Each dataset takes memory outside the budget | `unit/test_session_pages::test_state_of_very_many_datasets_fits_the_budget` |
+| F86 | A reading process keeps up to 16 decoded manifest pages of each dataset | `unit/test_session_pages::test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets` |
 | F90 | A run hangs if its agent spins with I/O | `integration/test_hung_helpers::test_run_ends_if_its_agent_spins_with_writes` |
 | F185 | Lookahead hardly prefetches paths if the manifest exceeds the cache's share | `unit/test_session_pages::test_lookahead_gets_an_evicted_page_that_a_guess_does_not` |
 | F255 | An ignored SIGPIPE or SIGXFSZ is reset for the analysis | `integration/test_launcher_transparency::test_analysis_inherits_an_ignored_sigpipe` |
 | F417 | Below 512 MiB, lookahead and index inference never start with a budget under 48 MiB | `unit/test_memory_pressure::test_prediction_process_has_room_beside_a_small_tier_below_512_mib` |
 | F431 | Lookahead loses threads that always overtake each other | `unit/test_lookahead::test_pool_whose_threads_always_overtake_each_other_is_forecast` |
-| F494 | After concurrent runs that exceed the shared disk cache, a rerun reuses almost nothing | `unit/test_shared_store::test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache` |
 
 These were found since 0.2.0. Each was reproduced, and has no test yet.
 
