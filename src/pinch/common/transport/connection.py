@@ -293,7 +293,8 @@ class Connection:
         """Let epoll wait for `byte_count` bytes, since a wake-up costs as much as receiving 64 KiB."""
         if byte_count != self._watermark_bytes and self._socket is not None:
             self._watermark_bytes = byte_count
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
+            with contextlib.suppress(OSError):  # A sandbox may lack the option.
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
 
     def _advance_body(self, byte_count: int) -> None:
         self._body_bytes -= byte_count

@@ -13,7 +13,7 @@ from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.session import Services, Session
-from pinch.worker.fetch.response import get_digests
+from pinch.worker.fetch.response import Destination, get_digests
 from pinch.worker.fetch.transfer import Transfer
 from pinch.worker.ipc.messages import MissingChunk
 
@@ -69,28 +69,27 @@ class BlockReceiver:
         if self._is_demand and len(indexes) >= MIN_SPLIT_BLOCKS:
             transfer_count += transfer_count % 2  # Each replica sends half.
         block_count = -(-len(indexes) // transfer_count)
-        for start in range(0, len(indexes), block_count):
-            part = indexes[start : start + block_count]
-            self._driver.services.fetcher.start_transfer(
-                Transfer(
-                    self._session,
-                    self.chunk,
-                    part,
-                    self,
-                    self._is_demand,
-                    [],
-                    self.get_slots(part),
-                    self._read_spilled_block,
-                )
-            )
+        transfers = [
+            self._create_transfer(indexes[start : start + block_count])
+            for start in range(0, len(indexes), block_count)
+        ]
+        for transfer in transfers:
+            self._driver.services.fetcher.start_transfer(transfer)
+        for transfer in transfers:  # During the round trip. A fetch process prepares its own mapping.
+            if transfer.slots and isinstance(transfer.destination, Destination):
+                self._driver.arena.memory.prepare_slots(transfer.slots)
+
+    def _create_transfer(self, indexes: range) -> Transfer:
+        slots = self.get_slots(indexes)
+        return Transfer(
+            self._session, self.chunk, indexes, self, self._is_demand, [], slots, self._read_spilled_block
+        )
 
     def _read_spilled_block(self, index: int) -> Buffer | None:
         return self._driver.arena.read_spilled_block(self._chunk_key + index)
 
     def get_views(self, indexes: range) -> list[memoryview]:
-        memory, slots = self._driver.arena.memory, self.get_slots(indexes)
-        memory.prepare_slots(slots)
-        return memory.get_views(slots)
+        return self._driver.arena.memory.get_views(self.get_slots(indexes))
 
     def complete_blocks(self, indexes: range, block_table: bytes) -> None:
         digests = get_digests(block_table, indexes)

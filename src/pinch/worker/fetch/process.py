@@ -64,7 +64,6 @@ class JobRunner:
 
     def _request_range(self, job: jobs.RangeJob, reply: Reply) -> None:
         if job.destination_id not in self._destinations:
-            self._memory.prepare_slots(job.slots)
             indexes = range(job.request.first_block, job.request.first_block + len(job.slots))
             self._destinations[job.destination_id] = Destination(
                 job.chunk, indexes, self._memory.get_views(job.slots)
@@ -72,6 +71,7 @@ class JobRunner:
         connection = self._sources.get_connection(self._sources.get_source(job.address, job.fingerprint))
         destination = self._destinations[job.destination_id]
         destination.send_request(connection, job.request, job.token, job.headers, reply)
+        self._memory.prepare_slots(job.slots)  # During the round trip.
 
     async def _connect(self, job: jobs.Connect) -> jobs.Done:
         connection = self._sources.get_connection(self._sources.get_source(job.address, job.fingerprint))

@@ -233,13 +233,17 @@ class TableReader(Table):
     def __init__(self, descriptor: int, slot_count: int) -> None:
         super().__init__(descriptor, slot_count, mmap.ACCESS_READ)
 
-    def _find_run(self, key: int, max_bytes: int) -> tuple[int, bytes]:
-        """Return the slot of `key`, and the generation of each adjacent slot that continues its blocks."""
+    def _find_slot(self, key: int) -> int:
+        """Return the only slot that may hold `key`."""
         chunk_id = key >> CHUNK_SHIFT
         row = self._buckets[chunk_id % self._bucket_count]
         if self._chunk_ids[row] != chunk_id:
             row = self._find_row(chunk_id)
-        slot = self._row_slots[(row << CHUNK_SHIFT) + (key & CHUNK_INDEX_MASK)]
+        return self._row_slots[(row << CHUNK_SHIFT) + (key & CHUNK_INDEX_MASK)]
+
+    def _find_run(self, key: int, max_bytes: int) -> tuple[int, bytes]:
+        """Return the slot of `key`, and the generation of each adjacent slot that continues its blocks."""
+        slot = self._find_slot(key)
         tag, start = key - slot + self.slot_count, self._generation_offset + slot * WORD_BYTES
         if max_bytes <= BLOCK_BYTES or self._tags[slot + 1] != tag:
             generations = self._table[start : start + WORD_BYTES]
@@ -315,6 +319,12 @@ class ArenaReader(TableReader):
         key = (file_id << BLOCK_INDEX_BITS) + (offset >> BLOCK_SHIFT)
         start = offset & BLOCK_OFFSET_MASK
         end = start + length
+        if end <= BLOCK_BYTES and not is_verifying:  # Half the time of the general case.
+            slot = self._find_slot(key)
+            generation = self._generations[slot]
+            if self._tags[slot] == key - slot + self.slot_count:
+                result = copy([data[(slot << BLOCK_SHIFT) + start : (slot << BLOCK_SHIFT) + end]])
+                return result if self._generations[slot] == generation else None
         pieces = []
         runs = []
         while end > 0:
