@@ -37,10 +37,9 @@ def test_count_grows_under_load_up_to_the_limits(
     monkeypatch.setattr(scaling, "get_memory_limit", lambda: limit_bytes)
     monkeypatch.setattr(scaling, "get_memory_headroom", lambda: headroom_bytes)
     assert scaling.choose_count(0, 0.2, 300e6) == scaling.choose_count(0, 1, 150e6) == 0
-    assert scaling.choose_count(0, 1, 300e6) == min(expected_counts[0], 1)
     assert scaling.choose_count(2, 0.7, 300e6) == 2
     count = 0
-    assert [count := scaling.choose_count(count, 1, 500e6) for _ in expected_counts] == expected_counts
+    assert [count := scaling.choose_count(count, 1, 300e6) for _ in expected_counts] == expected_counts
 
 
 @pytest.mark.parametrize("text", ["-1", "many", "33", "9" * 5000])

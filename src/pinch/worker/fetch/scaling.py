@@ -17,7 +17,6 @@ BUSY_AGENT_CPU_SHARE = 0.6
 BUSY_PROCESS_CPU_SHARE = 0.85
 # Below it, receiving is not the agent's main work, and a process only adds CPU time (journal/byte-path.md).
 MIN_BYTES_PER_SECOND = 200e6
-TWO_PROCESS_BYTES_PER_SECOND = 400e6  # An agent that receives this much would keep one process busy.
 IDLE_SECONDS = 30
 
 
@@ -47,5 +46,4 @@ def choose_count(process_count: int, cpu_share: float, bytes_per_second: float) 
     if cpu_share < busy_share or bytes_per_second < MIN_BYTES_PER_SECOND:
         return process_count
     # Each change moves connections, which then start slowly, so there are few and large changes.
-    count = 2 * process_count or (2 if bytes_per_second >= TWO_PROCESS_BYTES_PER_SECOND else 1)
-    return max(process_count, min(count, get_max_count(process_count)))
+    return max(process_count, min(max(2 * process_count, 2), get_max_count(process_count)))
