@@ -319,7 +319,7 @@ class ArenaReader(TableReader):
         key = (file_id << BLOCK_INDEX_BITS) + (offset >> BLOCK_SHIFT)
         start = offset & BLOCK_OFFSET_MASK
         end = start + length
-        if end <= BLOCK_BYTES and not is_verifying:  # Half the time of the general case.
+        if end <= BLOCK_BYTES and not is_verifying:  # Most small reads.
             slot = self._find_slot(key)
             generation = self._generations[slot]
             if self._tags[slot] == key - slot + self.slot_count:
