@@ -20,7 +20,6 @@ from pinch.worker.lookahead.steps import RECENT_STEP_COUNT, Step, StepHistory
 MIN_CONTAINER_BITS, MIN_RAW_BITS = 18, 26
 # For a known map: the evidence in a sequence that is stored like the last one, and in a match at its start.
 SAME_ENCODING_BITS, SAME_LENGTH_BITS, LOOP_START_BITS = 4, 4, 10
-LOOSE_PENALTY_BITS = 8  # Any sequence with similar ups and downs agrees with a loose pattern.
 NEIGHBOR_COUNT = 2 * RECENT_STEP_COUNT
 NAME_COUNT, NAME_BITS = 3, 10
 MAX_NAME_DISTANCE = 24  # In elements, between the names of consecutive steps.
@@ -60,7 +59,7 @@ def match_pattern(batch: Batch, space: Space, pattern: Pattern) -> Iterator[Cand
         sequence = batch.get_sequence(index, is_reversed).remove_indirection(len(pattern.starts))
         indexes = sequence.clip_indexes(-NEIGHBOR_COUNT, 2 * NEIGHBOR_COUNT)
         bits, pairs = pattern.score_values(sequence.read_values(indexes), indexes.start)
-        if bits >= get_required_bits(sequence) + LOOSE_PENALTY_BITS * pattern.is_loose:
+        if bits >= get_required_bits(sequence) + pattern.penalty_bits:
             yield Candidate(bits, Column(sequence, AxisMap(space, pattern.axis)), pairs, pattern.step_bits)
 
 

@@ -18,6 +18,8 @@ from pinch.worker.lookahead.steps import Step
 MIN_PATTERN_BITS = 15
 MIN_PATTERN_LENGTH, MAX_PATTERN_LENGTH = 4, 24
 LOOSE_BITS = 3  # For each step, where compression or read-ahead moves the starts by more than their rounding.
+LOOSE_PENALTY_BITS = 8  # Any sequence with similar ups and downs agrees with a loose pattern.
+OLDER_PENALTY_BITS = 6  # Each further pattern is another chance of a coincidence.
 RATIO_TEST_COUNT = 4
 MAX_SURVIVOR_COUNT = 1 << 12
 MAX_SEED_COUNT = 4
@@ -64,7 +66,7 @@ class Pattern:
         self.indexes = indexes
         self.axis = axis
         self.tolerance = tolerance
-        self.is_loose = False
+        self.penalty_bits = 0
         self.step_bits = float(jump_bits.mean())
         self.starts = get_starts(steps[indexes.start : indexes.stop], axis)
         self._jump_bits = jump_bits
@@ -188,9 +190,11 @@ def create_patterns(space: Space, steps: list[Step], axis: int) -> list[Pattern]
     jump_bits = estimate_jump_bits(starts, spread, tolerance)
     windows = list_tight_windows(steps, jump_bits, get_quantile(np.diff(starts), 0.2) > 0)
     patterns = [Pattern(steps, window, axis, tolerance, jump_bits) for window in windows]
+    for pattern in patterns[2:]:
+        pattern.penalty_bits = OLDER_PENALTY_BITS
     if (loose_tolerance := spread / 2**LOOSE_BITS) > 2 * tolerance:
         jump_bits = estimate_jump_bits(starts, spread, loose_tolerance)
         if window := find_selective_window(jump_bits, len(steps)):
             patterns.append(Pattern(steps, window, axis, loose_tolerance, jump_bits))
-            patterns[-1].is_loose = True
+            patterns[-1].penalty_bits = LOOSE_PENALTY_BITS
     return patterns

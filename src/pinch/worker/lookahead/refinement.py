@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from pinch.policy.inference.columns import Array, get_quantile
-from pinch.worker.lookahead.containers import iterate_containers, iterate_own_columns
+from pinch.worker.lookahead.containers import MAX_COLUMN_COUNT, iterate_containers, iterate_own_columns
 from pinch.worker.lookahead.cursor import Column, Cursor
 from pinch.worker.lookahead.file_keys import FileKeys, find_file_keys
 from pinch.worker.lookahead.mapping import START, STOP, AxisMap, Sample, fit_line, get_granule
@@ -128,11 +128,15 @@ def iterate_siblings(sequence: Sequence) -> Iterator[Sequence]:
         offsets = range(item_bytes - abs(sequence.stride), abs(sequence.stride), item_bytes)
         yield from (sequence._replace(address=sequence.address + offset) for offset in offsets if offset)
     elif sequence.owner_address:
-        neighbors = iterate_containers(sequence.memory, get_segment(sequence.owner_address))
-        others = itertools.chain(
-            iterate_own_columns(sequence),
-            (other for other in neighbors if other.owner_address != sequence.owner_address),
-        )
+        others = iterate_own_columns(sequence)
+        if not sequence.encoding.field:  # Parallel arrays are usually created together.
+            length, segment = len(sequence.bounds), get_segment(sequence.owner_address)
+            neighbors = (
+                other
+                for other in iterate_containers(sequence.memory, segment, min_length=length)
+                if other.owner_address != sequence.owner_address and len(other.bounds) == length
+            )
+            others = itertools.chain(others, itertools.islice(neighbors, MAX_COLUMN_COUNT))
         yield from filter(None, (align_sequence(other, sequence) for other in others))
 
 
