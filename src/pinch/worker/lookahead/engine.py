@@ -3,9 +3,10 @@
 import contextlib
 import itertools
 import math
+import sys
 import time
 from collections import OrderedDict, deque
-from collections.abc import Callable, Container, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 
 from pinch.policy.inference.columns import Column
 from pinch.policy.inference.protocol import Forecast
@@ -131,7 +132,7 @@ class Lookahead:
         self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
 
     def _add_visits(self, visits: Iterable[tuple[Space, Visit]]) -> None:
-        explained_numbers = set()
+        explained_numbers: dict[int, int] = {}  # Of the last read in each stream.
         for space, visit in visits:
             space_tracks = self._get_space_tracks(space)
             old_misses = [track.miss for track in space_tracks.tracks.values()]
@@ -140,9 +141,8 @@ class Lookahead:
             for track in space_tracks.tracks.values():
                 if track.cursors:
                     self._changed_tracks[track] = None
-                    explained_numbers.update(
-                        [visit.read_number] * track.history.get_last_step(visit).is_explained
-                    )
+                    if (step := track.history.get_last_step(visit)).is_explained:
+                        explained_numbers[step.stream] = explained_numbers[visit.stream] = visit.read_number
                 if track.needs_cursor and track.miss not in old_misses:
                     self._missed_tracks.pop(track, None)
                     self._missed_tracks[track] = self._unchecked_tracks[track] = None
@@ -194,10 +194,10 @@ class Lookahead:
             self._spaces.popitem(last=False)
         return space_tracks
 
-    def _settle_misses(self, read_numbers: Container[int], stream: int | None = None) -> None:
+    def _settle_misses(self, explained_numbers: dict[int, int]) -> None:
         """A miss is a step in several spaces and groupings, and a cursor in one of them is enough."""
         for track in self._missed_tracks:
-            if track.miss and (track.miss.read_number in read_numbers or track.miss.stream == stream):
+            if track.miss and track.miss.read_number <= explained_numbers.get(track.miss.stream, -1):
                 track.miss = None
 
     def _list_searched_tracks(self) -> list[Track]:
@@ -278,7 +278,7 @@ class Lookahead:
             if cursor is not None and cursor.is_useful:
                 self._search.add_result(candidate.column.sequence)
                 steps = [*(step for _, step in cursor.pairs), *cursor.other_steps]
-                self._settle_misses({step.read_number for step in steps}, cursor.last_step.stream)
+                self._settle_misses({step.stream: sys.maxsize for step in steps})
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
                 is_conclusive = candidate.is_restart or len(candidate.pairs) > 1
                 self._budget.add_result(is_conclusive)
