@@ -317,3 +317,30 @@ def test_passes_beyond_the_trace_come_from_the_disk_tier():
     reads = create_scattered_reads(10, 128 * MIB, 2 * MIB)
     result = simulate_rerun(3 * reads, budget, reads)
     assert result.fetched_blocks - result.unused_blocks == result.distinct_blocks
+
+
+def count_transfers(scheduler, keys):
+    """Read each of `keys`, and return the blocks fetched and the blocks spilled."""
+    instructions = [item for key in keys for item in read_blocks(scheduler, range(key, key + 1))]
+    return [
+        sum(len(item.slots) for item in instructions if isinstance(item, kind)) for kind in (Fetch, Spill)
+    ]
+
+
+def test_uniform_reads_beyond_the_budget_rarely_write_to_disk_and_keep_their_hits():
+    scheduler, generator = Scheduler(divide_budget(128 * MIB, 64 * MIB)), random.Random(1)
+    keys = range(2 * scheduler.cache.capacity)
+    count_transfers(scheduler, generator.choices(keys, k=8000))
+    fetched_count, spilled_count = count_transfers(scheduler, generator.choices(keys, k=8000))
+    assert fetched_count < 0.56 * 8000
+    assert spilled_count < 0.15 * 8000
+
+
+@pytest.mark.parametrize("is_sliding", [False, True])
+def test_new_working_set_replaces_the_disk_tier_after_uniform_reads(is_sliding):
+    scheduler, generator = Scheduler(divide_budget(128 * MIB, 64 * MIB)), random.Random(2)
+    capacity = scheduler.cache.capacity
+    count_transfers(scheduler, generator.choices(range(2 * capacity), k=8000))
+    starts = [10 * capacity + is_sliding * index // 8 for index in range(20_000)]
+    keys = [start + generator.randrange(capacity * 2 // 3) for start in starts]
+    assert count_transfers(scheduler, keys)[0] < 1.3 * len(set(keys))

@@ -4,8 +4,9 @@ from collections.abc import Callable, Iterable
 
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.chunk_state import ChunkState
+from pinch.policy.scheduler.disk_admission import DiskAdmission
 from pinch.policy.scheduler.disk_slots import DiskSlots
-from pinch.policy.scheduler.eviction import FREQUENT, PREDICTED, RECENT, EvictionQueue
+from pinch.policy.scheduler.eviction import FREQUENT, PREDICTED, RECENT, REDUNDANT, EvictionQueue
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
 from pinch.policy.scheduler.masks import (
     CHUNK_SHIFT,
@@ -49,6 +50,7 @@ class Cache:
         self._refetches = RefetchMeter()
         self._disk = DiskSlots(budget.disk_slot_count)
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
+        self._admission = DiskAdmission(budget.disk_slot_count)
         self._copies = BlockQueue()  # The blocks that are in both tiers. Evicting those needs no write.
         self._fetch_count_since_load = budget.memory_slot_count
         self._retention_clock = 0
@@ -176,10 +178,14 @@ class Cache:
                 self._forget_blocks(chunk, absent)
 
     def record_read(self, chunk: ChunkState, mask: int) -> None:
-        chunk.preloaded &= ~mask
         missing = mask & ~chunk.memory.mask
         on_disk = missing & chunk.disk.mask
         absent = missing ^ on_disk
+        if self.free_target and mask & (missing | chunk.preloaded | chunk.unread):
+            self._admission.record_read(
+                chunk.id, on_disk | mask & chunk.preloaded, absent | mask & chunk.unread
+            )
+        chunk.preloaded &= ~mask
         if self._refetches.avoidable_count or self._refetches.displaced.block_count:
             self._refetches.record_read(chunk.id, mask & (absent | chunk.unread) & ~chunk.refetched)
         chunk.refetched &= ~mask
@@ -348,7 +354,8 @@ class Cache:
         if next_use is None and (unread := mask & chunk.unread):
             # A block that was prefetched and not read is worth a free disk slot, but no other block's.
             useful ^= unread ^ take_blocks(unread, len(self._disk) + self._copies.block_count)
-        self._free_disk_slots(useful.bit_count(), next_use)
+        if useful and (next_use is not None or self._admission.admit_extent()):
+            self._free_disk_slots(useful.bit_count(), next_use)
         self._start_spill(chunk, spilled := take_blocks(useful, len(self._disk)))
         if mask != spilled:
             self._drop_blocks(chunk, mask ^ spilled)
@@ -368,7 +375,9 @@ class Cache:
     def _free_disk_slots(self, free_count: int, next_use: int | None) -> None:
         """Release copies, and then evict the blocks that are needed after `next_use`."""
         while (count := free_count - len(self._disk)) > 0:
-            if self._copies.block_count:
+            if self._copies.block_count and not (
+                self._admission.is_content_kept and self._disk_evictable.unpredicted_count
+            ):
                 chunk_id, mask = self._copies.pop_blocks(count)
                 self._disk.release(self.chunks[chunk_id].disk.pop_slots(mask))
                 continue
@@ -379,6 +388,7 @@ class Cache:
                 return
             chunk, mask = self.chunks[victim.chunk_id], self._disk_evictable.evict_blocks(victim, count)
             self._disk.release(chunk.disk.pop_slots(mask))
+            self._admission.record_replacement(chunk.id, mask)
             self._forget_blocks(chunk, mask)
 
     def _enqueue_blocks(self, queue: EvictionQueue, chunk: ChunkState, mask: int) -> None:
@@ -392,6 +402,9 @@ class Cache:
             self._retention_clock += 1
             queue.add_blocks(chunk.id, mask, PREDICTED, RETAINED_NEXT_USE - self._retention_clock)
             return
+        if self._admission.is_content_kept and (copies := mask & chunk.disk.mask & chunk.reread):
+            queue.add_blocks(chunk.id, copies, REDUNDANT)  # They stay on disk, so memory should hold others.
+            mask ^= copies
         if frequent := mask & chunk.frequent:
             queue.add_blocks(chunk.id, frequent, FREQUENT)
         if mask != frequent:

@@ -11,7 +11,7 @@ SERIAL_MASK = (1 << SERIAL_BITS) - 1
 MAX_MERGE_DISTANCE_BLOCKS = 256
 CONTINUATION_DISTANCE_MULTIPLE = 4  # The blocks of a scan stay together while other threads read theirs.
 MIN_FRAMED_CAPACITY = 512  # A tier of this size evicts a little more than it must to free whole frames.
-RECENT, FREQUENT, PREDICTED = range(3)
+RECENT, FREQUENT, PREDICTED, REDUNDANT = range(4)
 
 
 @dataclass(slots=True, eq=False)
@@ -26,7 +26,7 @@ class Group:
 
 
 class EvictionQueue:
-    """Evictable blocks: first the unpredicted ones under ARC, then the farthest predicted use first.
+    """Evictable blocks: redundant ones, unpredicted ones under ARC, and then the farthest predicted use.
 
     ARC keeps blocks that were read once apart from those read again, so a scan cannot flush a hot set.
     It moves the boundary between the two lists towards the one whose evicted blocks are missed.
@@ -39,9 +39,9 @@ class EvictionQueue:
         self._recent_target = capacity / 2
         self._serial = 0
         self._chunk_groups: dict[int, list[Group]] = {}
-        # These three are indexed by kind.
-        self._groups: tuple[dict[int, Group], ...] = (OrderedDict(), OrderedDict(), {})  # By serial.
-        self._block_counts = [0, 0, 0]
+        # These three are indexed by kind, and the groups of a kind by serial.
+        self._groups: tuple[dict[int, Group], ...] = (OrderedDict(), OrderedDict(), {}, OrderedDict())
+        self._block_counts = [0, 0, 0, 0]
         self._ghosts = BlockQueue(), BlockQueue()
         # Items are -next_use << SERIAL_BITS | serial, since tuples slow garbage collection. Some are stale.
         self._heap: list[int] = []
@@ -80,7 +80,9 @@ class EvictionQueue:
                     return
 
     def get_victim(self) -> Group:
-        recent_count, frequent_count, _ = self._block_counts
+        recent_count, frequent_count, _, redundant_count = self._block_counts
+        if redundant_count:
+            return next(iter(self._groups[REDUNDANT].values()))
         if recent_count and (
             not frequent_count
             or recent_count * self._capacity > self._recent_target * (recent_count + frequent_count)
@@ -97,7 +99,7 @@ class EvictionQueue:
         mask = take_blocks(victim.mask, max_count)
         if mask != victim.mask and self._capacity >= MIN_FRAMED_CAPACITY:
             mask = victim.mask & get_frame_mask(mask)
-        if victim.kind != PREDICTED:
+        if victim.kind < PREDICTED:
             self._ghosts[victim.kind].add_blocks(victim.chunk_id, mask)
             self._ghosts[victim.kind].truncate(self._capacity // 2)
         self._shrink_group(victim, mask)

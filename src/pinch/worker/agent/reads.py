@@ -23,6 +23,7 @@ from pinch.worker.ipc.messages import Demand, Done, Failure
 PIN_LEASE_SECONDS = 2
 MAX_DEFERRED_RECORD_COUNT = 4096
 MAX_BATCH_RECORD_COUNT = 96
+MAX_NEW_RECORD_SHARE = 0.25
 MIN_POLL_SECONDS = 0.002
 MAX_ACTIVE_POLL_SECONDS = 0.01
 
@@ -67,7 +68,11 @@ class ReadTracker:
             self.poll_seconds = MIN_POLL_SECONDS
             # The reader outruns the predictors. Dropping its repeated reads keeps it from waiting for them.
             is_repeat = self._services.scheduler.cache.has_read_blocks
-            records = [item for item in records if not is_repeat(get_block_keys(item[1], item[2], item[3]))]
+            new_records = [item for item in records if not is_repeat(get_block_keys(*item[1:4]))]
+            if len(new_records) < MAX_NEW_RECORD_SHARE * len(
+                records
+            ):  # Otherwise a gap costs more than it saves.
+                records = new_records
         pending = self._deferred_records
         for item in records:
             if len(pending) == pending.maxlen:
