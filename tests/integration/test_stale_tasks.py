@@ -111,6 +111,17 @@ def test_task_that_continued_an_output_directory_is_stale(study, source, tmp_pat
     assert study.list_tasks("--stale-on", publish_correction(study, source).label) == ["second"]
 
 
+def test_paths_are_recorded_through_a_shared_agent(study, source, tmp_path):
+    study.environment["PINCH_CACHE_DIR"] = str(tmp_path / "cache")
+    study.run_pinch("agent", "serve", "--detach", "--cache-budget", "200MiB", "--max-runs", 2)
+    try:
+        for task in ("same", "edited"):
+            study.run_task(task, f"cat $D/{task}/large > out")
+    finally:
+        study.run_pinch("agent", "stop")
+    assert study.list_tasks("--stale-on", publish_correction(study, source).label) == ["edited"]
+
+
 def test_every_input_of_a_task_is_recorded(study, source, cluster):
     other = cluster.publish_files({"edited/small": b"same"})
     name = study.version.dataset_name

@@ -6,6 +6,7 @@ import sys
 import pytest
 
 UNNEEDED_MODULES = {"aiohttp", "cryptography", "hashlib", "http", "numpy", "shutil", "tempfile"}
+UNNEEDED_MODULES |= {"pinch.model.studies", "pinch.tools.studies", "pinch.worker.ipc.path_log"}
 
 
 @pytest.mark.parametrize(
