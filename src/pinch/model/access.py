@@ -24,6 +24,7 @@ class Access(NamedTuple):
     offset: int
     length: int
     time: float  # Seconds since the run started, without stalls.
+    is_inferred: bool = False  # The mount has pushed this predicted range, so its read will be invisible.
 
 
 def get_block_keys(file_id: int, offset: int, length: int) -> range:

@@ -23,6 +23,7 @@ class Read(NamedTuple):
     is_predicted: bool | None  # None if it only repeats recent blocks.
     is_missed: bool = False  # It needed a block that was neither cached nor on its way.
     ordinal: int = 0  # Of its file in the manifest.
+    is_inferred: bool = False  # See Access.is_inferred.
 
 
 class Source(Protocol):

@@ -214,6 +214,7 @@ class IndexPredictor:
             is_predicted,
             is_missed,
             access.file.ordinal,
+            access.is_inferred,
         )
         self._queue.append(read)
         if access.offset == 0 and self._path.lower().endswith(INDEX_SUFFIXES):

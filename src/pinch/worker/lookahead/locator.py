@@ -116,7 +116,8 @@ class Locator:
                 yield from self._locate_in_joined_space(space, visit._replace(path=target.path))
 
     def _create_visit(self, read: Read, number: int, box: Box) -> Visit:
-        return Visit(box, read.stream, self._get_pid(read.stream), read.path, read.is_missed, number)
+        pid = self._get_pid(read.stream)
+        return Visit(box, read.stream, pid, read.path, read.is_missed, number, read.is_inferred)
 
     def _get_space(
         self, key: Hashable, create_space: Callable[..., SpaceType], *arguments: object

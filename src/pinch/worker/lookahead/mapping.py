@@ -16,6 +16,7 @@ from pinch.worker.lookahead.steps import Step
 
 START, STOP = range(2)
 MAX_SAMPLE_COUNT = 512
+MIN_OBSERVED_COUNT = 6
 MIN_INTERPOLATED_COUNT = 12
 OUTLIER_SHARE = 0.05
 OUTLIER_ROUND_COUNT = 3
@@ -101,6 +102,9 @@ class AxisMap:
 
     def fit_samples(self) -> None:
         self._unfitted_count = 0
+        observed = [sample for sample in self.samples if not sample.step.is_inferred]
+        if len(observed) >= MIN_OBSERVED_COUNT:  # A map that is fitted to its own forecasts keeps widening.
+            self.samples = deque(observed, MAX_SAMPLE_COUNT)
         rows = [(value, next_value, *self.get_range(step)) for value, next_value, step in self.samples]
         rows = rows[:-1] if self.side == STOP else rows  # The last step may be incomplete.
         values, next_values, starts, stops = np.array(rows, np.float64).T

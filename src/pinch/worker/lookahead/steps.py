@@ -26,6 +26,7 @@ class Visit(NamedTuple):
     path: str
     is_missed: bool
     read_number: int
+    is_inferred: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -37,6 +38,7 @@ class Step:
     is_missed: bool  # Its first read had to wait for a demand fetch.
     read_number: int  # Of its first read.
     number: int
+    is_inferred: bool = False  # Its box comes from a forecast, margins included.
     is_reported: bool = False
     is_explained: bool = False  # A cursor whose forecasts are worth fetching has matched it.
 
@@ -79,6 +81,7 @@ class StepHistory:
                     other.length for other in itertools.islice(reversed(self.steps), RECENT_STEP_COUNT)
                 )
                 self._minor_length = min(lengths[-2:][0] // 16, MAX_MINOR_BYTES)
+        step.is_inferred |= visit.is_inferred
         if step.is_reported or (step.length <= self._minor_length and not self._expects_growth(step)):
             return None
         step.is_reported = True
