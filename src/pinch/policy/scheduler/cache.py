@@ -1,7 +1,9 @@
 """Which block is in which slot of the two tiers. Every transfer gets its slots here before it starts."""
 
+from collections import deque
 from collections.abc import Callable, Iterable
 
+from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.chunk_state import ChunkState
 from pinch.policy.scheduler.disk_admission import DiskAdmission
@@ -21,6 +23,7 @@ from pinch.policy.scheduler.masks import (
 from pinch.policy.scheduler.memory_slots import MemorySlots, RefetchMeter
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
+MAX_RECENT_BLOCKS = 32
 SPILL_BATCH_BLOCKS = 64
 SLACK_DIVISOR = 32
 RETAINED_NEXT_USE = 1 << 62  # After every use that a plan predicts.
@@ -29,6 +32,10 @@ ABSENT_CHUNK = ChunkState(-1)
 
 # Gets a chunk ID and a mask, and returns (next use, mask) for disjoint parts of that mask.
 NextUseFinder = Callable[[int, int], Iterable[tuple[int, int]]]
+
+
+def get_recent_count(budget: Budget) -> int:
+    return min(MAX_RECENT_BLOCKS, budget.memory_slot_count // 8)
 
 
 class Cache:
@@ -54,6 +61,9 @@ class Cache:
         self._copies = BlockQueue()  # The blocks that are in both tiers. Evicting those needs no write.
         self._fetch_count_since_load = budget.memory_slot_count
         self._retention_clock = 0
+        self._dropped_bytes = 0  # Prefetched from the network, and evicted from both tiers before any read.
+        self._recent: deque[tuple[ChunkState, int]] = deque()
+        self._excess_recent_count = -get_recent_count(budget)
         self._new_transfers: dict[tuple[int, ChunkState], int] = {}  # Masks, by kind and chunk.
         self.resize_memory(budget.memory_slot_count)
 
@@ -91,6 +101,9 @@ class Cache:
     @property
     def avoidable_fetch_count(self) -> int:
         return self._refetches.avoidable_count
+
+    def count_unused_bytes(self) -> int:
+        return self._dropped_bytes + sum(chunk.count_unused_bytes(-1) for chunk in self.chunks.values())
 
     def reset_avoidable_fetches(self) -> None:
         """Call this when the tier grows, since the blocks that it has lost say nothing about its new size."""
@@ -172,30 +185,52 @@ class Cache:
     def unpin_blocks(self, chunk_id: int, mask: int) -> None:
         chunk = self.chunks[chunk_id]
         if mask := chunk.remove_pins(mask):
-            if evictable := mask & chunk.evictable:
-                self._enqueue_blocks(self.evictable, chunk, evictable)
-            if mask != evictable and (absent := mask & ~(chunk.memory.mask | chunk.disk.mask)):
-                self._forget_blocks(chunk, absent)
+            self._release_blocks(chunk, mask)
 
-    def record_read(self, chunk: ChunkState, mask: int) -> None:
-        missing = mask & ~chunk.memory.mask
+    def add_recent(self, chunk_id: int, mask: int) -> ChunkState:
+        """Pin blocks as the last read. Reading one again is neither a use nor an entry of a plan."""
+        if (chunk := self.chunks.get(chunk_id)) is None:
+            chunk = self.chunks[chunk_id] = ChunkState(chunk_id)
+        elif evictable := mask & chunk.evictable:
+            self.evictable.remove_blocks(chunk_id, evictable)
+        chunk.recent |= mask
+        chunk.pinned |= mask
+        self._recent.append((chunk, mask))
+        self._excess_recent_count += mask.bit_count()
+        return chunk
+
+    def trim_recent(self) -> None:
+        while self._excess_recent_count > 0:
+            chunk, mask = self._recent.popleft()
+            if mask.bit_count() > self._excess_recent_count:
+                oldest = take_blocks(mask, self._excess_recent_count)
+                self._recent.appendleft((chunk, mask ^ oldest))
+                mask = oldest
+            self._excess_recent_count -= mask.bit_count()
+            if mask := chunk.remove_recent(mask):
+                self._release_blocks(chunk, mask)
+
+    def record_read(self, chunk: ChunkState, mask: int) -> SourceStatistics | None:
+        """Return a source that has prefetched one of the blocks."""
+        missing, unread, reader_source = mask & ~chunk.memory.mask, mask & chunk.unread, None
         on_disk = missing & chunk.disk.mask
         absent = missing ^ on_disk
-        if self.free_target and mask & (missing | chunk.preloaded | chunk.unread):
-            self._admission.record_read(
-                chunk.id, on_disk | mask & chunk.preloaded, absent | mask & chunk.unread
-            )
-        chunk.preloaded &= ~mask
+        fetched, loaded = absent | unread, on_disk | mask & chunk.preloaded
+        if self.free_target and (fetched or loaded):
+            self._admission.record_read(chunk.id, loaded, fetched)
+            chunk.preloaded &= ~mask
         if self._refetches.avoidable_count or self._refetches.displaced.block_count:
-            self._refetches.record_read(chunk.id, mask & (absent | chunk.unread) & ~chunk.refetched)
+            self._refetches.record_read(chunk.id, fetched & ~chunk.refetched)
         chunk.refetched &= ~mask
-        if unread := mask & chunk.unread:
-            for source, count in chunk.remove_unread(unread):
-                source.used_blocks += count
-            self._waste_limit.record_use(chunk.id, unread)
-        if unread or absent:  # A block that two adjacent reads share is not used twice.
-            mask &= missing | mask << 1 & mask >> 1
-        if (mask := mask & ~unread) and chunk.id not in self.retained_chunk_ids:
+        if unread:
+            chunk.unread ^= unread
+            for source, prefetched in chunk.sources:
+                if prefetched & unread:
+                    source.used_blocks += (prefetched & unread).bit_count()
+                    reader_source = source
+        if fetched:  # A block that two adjacent reads share is not used twice.
+            mask &= (missing | mask << 1 & mask >> 1) & ~unread
+        if mask and chunk.id not in self.retained_chunk_ids:
             if missing:
                 ghosts = self.evictable.record_miss(chunk.id, missing)
                 mask &= ~absent | ghosts | self._disk_evictable.record_miss(chunk.id, missing)
@@ -203,6 +238,7 @@ class Cache:
             chunk.frequent |= mask
         if on_disk:  # A reader may copy them from the page cache, with no demand.
             self.update_next_uses(chunk.id, on_disk)
+        return reader_source
 
     def update_next_uses(self, chunk_id: int, mask: int) -> None:
         chunk = self.get_chunk(chunk_id)
@@ -231,13 +267,18 @@ class Cache:
         if source is not None:
             chunk.add_unread(mask, source)
             # Before their read, the window would evict further blocks.
-            chunk.refetched |= self._refetches.record_fetch(chunk.id, mask)
+            if self._refetches.displaced.block_count:
+                chunk.refetched |= self._refetches.record_fetch(chunk.id, mask)
 
     def repeat_fetch(self, chunk: ChunkState, mask: int) -> None:
         """Fetch blocks whose transfer has failed again, as a demand, into the same slots."""
         self._add_transfer(DEMAND, chunk, mask)
 
-    def complete_transfer(self, chunk: ChunkState, mask: int) -> None:
+    def complete_transfer(self, chunk: ChunkState, mask: int, fetched_bytes: int) -> None:
+        if fetched_bytes:
+            chunk.fetched |= mask
+            if padding_bytes := mask.bit_count() * BLOCK_BYTES - fetched_bytes:
+                chunk.padding = 1 << mask.bit_length() - 1, padding_bytes
         chunk.in_flight ^= mask
         if loaded := mask & chunk.disk.mask:
             self.loading_count -= loaded.bit_count()
@@ -256,8 +297,7 @@ class Cache:
     def abort_fetch(self, chunk: ChunkState, mask: int) -> None:
         chunk.in_flight ^= mask
         self.fetching_count -= mask.bit_count()
-        chunk.remove_unread(mask)
-        self._waste_limit.forget_blocks(chunk.id, mask)
+        chunk.unread &= ~mask
         self._drop_blocks(chunk, mask)
 
     def spill_victims(self, is_future_known: Callable[[], bool]) -> None:
@@ -327,6 +367,13 @@ class Cache:
                     )
         self._new_transfers.clear()
         return instructions
+
+    def _release_blocks(self, chunk: ChunkState, mask: int) -> None:
+        """The blocks have lost their last pin."""
+        if evictable := mask & chunk.evictable:
+            self._enqueue_blocks(self.evictable, chunk, evictable)
+        if mask != evictable and (absent := mask & ~(chunk.memory.mask | chunk.disk.mask)):
+            self._forget_blocks(chunk, absent)
 
     def _start_transfer(self, kind: int, chunk: ChunkState, mask: int) -> None:
         memory, count = self.memory, mask.bit_count()
@@ -425,9 +472,11 @@ class Cache:
         chunk.frequent &= ~mask
         chunk.refetched &= ~mask
         if unread := mask & chunk.unread:
-            for source, count in chunk.remove_unread(unread):
-                self._waste_limit.record_drop(chunk.id, count, source)
-            self._waste_limit.forget_blocks(chunk.id, unread)
+            self._dropped_bytes += chunk.count_unused_bytes(unread)
+            chunk.unread ^= unread
+            for source, prefetched in chunk.sources:
+                if prefetched & unread:
+                    self._waste_limit.record_drop(chunk.id, (prefetched & unread).bit_count(), source)
         if mask != unread and (retired_count := self.memory.max_count - self.memory.slot_count):
             self._refetches.displaced.add_blocks(chunk.id, mask ^ unread)
             self._refetches.displaced.truncate(retired_count)

@@ -1,5 +1,6 @@
 """The state of one chunk's blocks, as masks."""
 
+from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.masks import iterate_runs
 from pinch.policy.scheduler.waste import SourceStatistics
 
@@ -42,14 +43,18 @@ class SlotMap(list[int]):
 class ChunkState:
     __slots__ = (
         "_extra_pins",
+        "_held",
         "disk",
+        "fetched",
         "frequent",
         "id",
         "in_flight",
         "memory",
+        "padding",
         "pinned",
         "planned",
         "preloaded",
+        "recent",
         "refetched",
         "sources",
         "spilling",
@@ -62,9 +67,13 @@ class ChunkState:
         self.disk = SlotMap()  # Written and being written. A loaded block keeps its disk slot as a copy.
         self.in_flight = 0  # To memory. Those with a disk slot are loads, and the others fetches.
         self.spilling = 0
-        self.pinned = 0
+        self.pinned = 0  # The union of `recent` and `_held`.
+        self.recent = 0  # Among the last blocks read.
+        self.fetched = 0  # They have arrived from the network since their last prefetch.
+        self.padding = 0, 0  # The bit of a block that is shorter than its slot, and the difference in bytes.
+        self._held = 0  # By a request or a plan.
         self.unread = 0  # Prefetched, and not read since.
-        self.sources: tuple[tuple[SourceStatistics, int], ...] = ()  # A partition of `unread`.
+        self.sources: tuple[tuple[SourceStatistics, int], ...] = ()  # Who prefetched which of `unread`.
         self.preloaded = 0  # Loaded from disk for a plan, and not read since.
         self.frequent = 0  # Read again while cached, or soon after an eviction.
         self.planned = 0  # They had a use in a plan when they last entered an eviction queue.
@@ -80,8 +89,14 @@ class ChunkState:
         """The blocks whose read needs no transfer, and would need none without a prefetch."""
         return self.memory.mask & ~(self.unread | self.preloaded)
 
+    def count_unused_bytes(self, mask: int) -> int:
+        """Return the bytes of `mask` that a prefetch has transferred and no read has used."""
+        mask &= self.unread & self.fetched
+        return mask.bit_count() * BLOCK_BYTES - (self.padding[1] if mask & self.padding[0] else 0)
+
     def add_pins(self, mask: int) -> None:
-        carry = self.pinned & mask
+        carry = self._held & mask
+        self._held |= mask
         self.pinned |= mask
         if carry:
             planes = []
@@ -91,45 +106,34 @@ class ChunkState:
             self._extra_pins = (*planes, carry) if carry else tuple(planes)
 
     def remove_pins(self, mask: int) -> int:
-        """Return the blocks that lose their last pin."""
-        if self._extra_pins:
-            borrow = 0
-            for plane in self._extra_pins:
-                borrow |= plane & mask
+        """Return the blocks that are no longer pinned."""
+        borrow = 0
+        for plane in self._extra_pins:
+            borrow |= plane & mask
+        if borrow:
             mask ^= borrow
             planes = []
             for plane in self._extra_pins:
                 planes.append(plane ^ borrow)
                 borrow &= ~plane
             self._extra_pins = tuple(planes if planes[-1] else planes[:-1])
-        self.pinned ^= mask
-        return mask
+        self._held ^= mask
+        self.pinned = self._held | self.recent
+        return mask & ~self.recent
 
-    def find_source(self, mask: int) -> SourceStatistics | None:
-        """Return a source that has prefetched an unread block of `mask`."""
-        for source, unread in self.sources:
-            if unread & mask:
-                return source
-        return None
+    def remove_recent(self, mask: int) -> int:
+        """Return the blocks that are no longer pinned."""
+        self.recent ^= mask
+        self.pinned = self._held | self.recent
+        return mask & ~self._held
 
     def add_unread(self, mask: int, source: SourceStatistics) -> None:
-        self.unread |= mask
-        sources = []
-        for other, unread in self.sources:
+        sources, own = [], mask
+        for other, prefetched in self.sources:
             if other is source:
-                mask |= unread
-            else:
-                sources.append((other, unread))
-        self.sources = (*sources, (source, mask))
-
-    def remove_unread(self, mask: int) -> list[tuple[SourceStatistics, int]]:
-        """Return the sources that prefetched blocks of `mask`, each with their count."""
-        self.unread &= ~mask
-        counts, sources = [], []
-        for source, unread in self.sources:
-            if unread & mask:
-                counts.append((source, (unread & mask).bit_count()))
-            if unread := unread & ~mask:
-                sources.append((source, unread))
-        self.sources = tuple(sources)
-        return counts
+                own |= prefetched
+            elif prefetched := prefetched & self.unread:
+                sources.append((other, prefetched))
+        self.sources = (*sources, (source, own))
+        self.unread |= mask
+        self.fetched &= ~mask

@@ -108,12 +108,12 @@ class EntrySequence:
             mask |= entry.pending
         return mask
 
-    def find_positions(self, chunk_id: int, mask: int) -> list[tuple[int, int]]:
-        """Return the first entries of the blocks in `mask`, in order, as (position, mask)."""
+    def find_positions(self, chunk_id: int, mask: int, offset: int = 0) -> list[tuple[int, int]]:
+        """Return the first entries of the blocks in `mask`, in order, as (`offset` + position, mask)."""
         positions = []
         for entry in self.chunk_entries.get(chunk_id, ()):
             if common := entry.pending & mask:
-                positions.append((entry.origin + (common & -common).bit_length() - 1, common))
+                positions.append((offset + entry.origin + (common & -common).bit_length() - 1, common))
                 if not (mask := mask ^ common):
                     break
         return positions

@@ -43,12 +43,10 @@ class BlockSet:
         return self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & ALL_BLOCKS
 
     def count_new_bytes(self, keys: range, file_size: int) -> int:
-        return sum(size for _, _, size in self._find_new_blocks(keys, file_size))
+        return self._visit_blocks(keys, file_size, is_added=False)
 
     def add_blocks(self, keys: range, file_size: int) -> None:
-        for index, mask, size in self._find_new_blocks(keys, file_size):
-            self._masks[index] = mask
-            self.size += size
+        self.size += self._visit_blocks(keys, file_size, is_added=True)
 
     def encode_masks(self) -> Iterator[tuple[int, bytes]]:
         """Other threads may add blocks meanwhile."""
@@ -64,18 +62,20 @@ class BlockSet:
         for index, data in masks:
             self._masks[index] = self._masks.get(index, 0) | int.from_bytes(data)
 
-    def _find_new_blocks(self, keys: range, file_size: int) -> Iterator[tuple[int, int, int]]:
-        """Yield each mask that `keys` would change: its index, its new value and the bytes that it gains."""
-        start = keys.start
+    def _visit_blocks(self, keys: range, file_size: int, is_added: bool) -> int:
+        """Return the bytes of the blocks that were not in the set."""
+        start, new_bytes = keys.start, 0
         while start < keys.stop:
-            index, stop = start >> MASK_SHIFT, min((start | BIT_INDEX_MASK) + 1, keys.stop)
-            mask = self._masks.get(index, 0)
+            index, end = start >> MASK_SHIFT, (start | BIT_INDEX_MASK) + 1
+            stop, mask = end if end < keys.stop else keys.stop, self._masks.get(index, 0)
             if new_bits := (1 << stop - start) - 1 << (start & BIT_INDEX_MASK) & ~mask:
                 # Only the last block of a file is short.
-                last_key = (index << MASK_SHIFT) + new_bits.bit_length() - 1
-                last_bytes = min(BLOCK_BYTES, file_size - (last_key & BLOCK_INDEX_MASK) * BLOCK_BYTES)
-                yield index, mask | new_bits, (new_bits.bit_count() - 1) * BLOCK_BYTES + last_bytes
+                end_index = (index << MASK_SHIFT & BLOCK_INDEX_MASK) + new_bits.bit_length()
+                new_bytes += new_bits.bit_count() * BLOCK_BYTES - max(end_index * BLOCK_BYTES - file_size, 0)
+                if is_added:
+                    self._masks[index] = mask | new_bits
             start = stop
+        return new_bytes
 
     def has_page(self, page: ChunkReference) -> bool:
         return get_page_id(page) in self._page_ids

@@ -3,7 +3,7 @@
 A chunk ID is a block key without its last CHUNK_SHIFT bits. Bit i of a mask is the chunk's block i.
 """
 
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Iterator
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
@@ -25,6 +25,11 @@ def split_keys(keys: range) -> list[Blocks]:
     if start < stop:
         parts.append((start >> CHUNK_SHIFT, (1 << stop - start) - 1 << (start & BLOCK_MASK)))
     return parts
+
+
+def get_blocks(keys: range) -> Blocks:
+    """`keys` are within one chunk."""
+    return keys.start >> CHUNK_SHIFT, (1 << len(keys)) - 1 << (keys.start & BLOCK_MASK)
 
 
 def get_keys(chunk_id: int, run: int) -> range:
@@ -95,31 +100,3 @@ class BlockQueue:
     def truncate(self, max_count: int) -> None:
         while self.block_count > max_count:
             self.pop_blocks(self.block_count - max_count)
-
-
-class RecentBlocks:
-    """The last blocks read. Reading one again is neither a new use nor an entry of a plan."""
-
-    def __init__(self, capacity: int) -> None:
-        self.masks: dict[int, int] = {}  # By chunk ID.
-        self._queue: deque[Blocks] = deque()
-        self._free_count = capacity
-
-    def add_blocks(self, chunk_id: int, mask: int) -> list[Blocks]:
-        """Add blocks that are not present, and return those that they displace."""
-        masks, queue, displaced = self.masks, self._queue, []
-        masks[chunk_id] = masks.get(chunk_id, 0) | mask
-        queue.append((chunk_id, mask))
-        free_count = self._free_count - mask.bit_count()
-        while free_count < 0:
-            chunk_id, mask = queue.popleft()
-            free_count += mask.bit_count()
-            if free_count > 0:
-                oldest = take_blocks(mask, mask.bit_count() - free_count)
-                queue.appendleft((chunk_id, mask ^ oldest))
-                mask, free_count = oldest, 0
-            displaced.append((chunk_id, mask))
-            if remaining := masks.pop(chunk_id) ^ mask:
-                masks[chunk_id] = remaining
-        self._free_count = free_count
-        return displaced

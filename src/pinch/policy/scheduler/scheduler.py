@@ -8,11 +8,12 @@ from collections.abc import Callable
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.policy.scheduler.budget import Budget
+from pinch.policy.scheduler.cache import get_recent_count
 from pinch.policy.scheduler.demands import DemandQueue
 from pinch.policy.scheduler.instructions import Instruction
 from pinch.policy.scheduler.limit import FetchLimits
 from pinch.policy.scheduler.link import LinkEstimate
-from pinch.policy.scheduler.masks import RecentBlocks, split_keys
+from pinch.policy.scheduler.masks import get_blocks, split_keys
 from pinch.policy.scheduler.plan import Plan, Prediction
 from pinch.policy.scheduler.prefetcher import Prefetcher
 from pinch.policy.scheduler.retention import RetentionQueue
@@ -34,11 +35,10 @@ class Scheduler:
         self.on_error: Callable[[Exception], None] = raise_error
         self.is_prefetch_enabled = True
         self.block_clock = 0  # The blocks read, except repeats of the most recent.
-        slot_count, recent_count = budget.memory_slot_count, min(32, budget.memory_slot_count // 8)
+        slot_count, recent_count = budget.memory_slot_count, get_recent_count(budget)
         self.min_slot_count = min(budget.max_request_blocks + recent_count + BATCH_BLOCKS, slot_count)
         self._budget = budget
         self._recent_count = recent_count
-        self._recent = RecentBlocks(recent_count)  # They are pinned.
         self._completed_count = 0
         self._waste_limit = WasteLimit()
         self._tracker = tracker = PlanTracker(budget, recent_count, self._waste_limit)
@@ -67,7 +67,7 @@ class Scheduler:
 
     @property
     def unused_prefetch_bytes(self) -> int:
-        return self._waste_limit.unused_bytes
+        return self.cache.count_unused_bytes()
 
     @property
     def max_retained_blocks(self) -> int:
@@ -103,14 +103,14 @@ class Scheduler:
 
     def record_read(self, stream: int, keys: range) -> NewBlocks | None:
         """Record a hit, or a miss before its request. Return None if it repeats a recent read."""
-        cache, recent = self.cache, self._recent
+        cache = self.cache
         masks, uncached_masks = {}, {}
         uncached_count = fetched_count = absent = on_disk = 0
         source = None
         for chunk_id, mask in split_keys(keys):
-            if not (mask := mask & ~recent.masks.get(chunk_id, 0)):
+            if not (mask := mask & ~cache.get_chunk(chunk_id).recent):
                 continue
-            chunk = cache.pin_blocks(chunk_id, mask)
+            chunk = cache.add_recent(chunk_id, mask)
             masks[chunk_id] = mask
             uncached = uncached_masks[chunk_id] = mask & ~chunk.reread
             if uncached:
@@ -119,14 +119,11 @@ class Scheduler:
                 absent |= (chunk_absent := missing & ~chunk.disk.mask)
                 on_disk |= missing ^ chunk_absent
                 fetched_count += (uncached & chunk.unread | chunk_absent).bit_count()
-                source = source or chunk.find_source(uncached)
             self.block_clock += mask.bit_count()
-            cache.record_read(chunk, mask)
+            source = cache.record_read(chunk, mask) or source
         if not masks:
             return None
-        for chunk_id, mask in masks.items():
-            for displaced in recent.add_blocks(chunk_id, mask):
-                cache.unpin_blocks(*displaced)
+        cache.trim_recent()
         self._tracker.record_access(stream)
         if fetched_count:
             self._waste_limit.record_read(fetched_count, None if absent else source)
@@ -139,15 +136,13 @@ class Scheduler:
                 self.cache.record_read(self.cache.chunks[chunk_id], unread)
 
     def may_prefetch(self, key: int) -> bool:
-        [(chunk_id, mask)] = split_keys(range(key, key + 1))
+        chunk_id, mask = get_blocks(range(key, key + 1))
         return self.is_prefetch_enabled and self.limits.get_prefetchable_mask(chunk_id) & mask > 0
 
     def is_awaited(self, keys: range) -> bool:
-        """Whether a request waits for any of `keys`."""
-        demands = self._demands
-        return bool(demands.requests) and any(
-            demands.get_awaited_mask(chunk_id) & mask for chunk_id, mask in split_keys(keys)
-        )
+        """Whether a request waits for any of `keys`, which are within one chunk."""
+        chunk_id, mask = get_blocks(keys)
+        return self._demands.get_awaited_mask(chunk_id) & mask > 0
 
     def record_transfer(self, block_count: int, start_time: float, now: float) -> None:
         self.link.record_transfer(block_count, start_time, now, self.cache.fetching_count)
@@ -155,11 +150,8 @@ class Scheduler:
     def complete_blocks(self, keys: range, fetched_bytes: int) -> bool:
         """Return whether `take_instructions` is due. `fetched_bytes` is 0 for blocks from a disk."""
         cache, demands = self.cache, self._demands
-        [(chunk_id, mask)] = split_keys(keys)
-        chunk = cache.chunks[chunk_id]
-        cache.complete_transfer(chunk, mask)
-        if fetched_bytes and mask & chunk.unread:
-            self._waste_limit.record_arrival(chunk_id, mask, chunk.unread, fetched_bytes)
+        chunk_id, mask = get_blocks(keys)
+        cache.complete_transfer(cache.chunks[chunk_id], mask, fetched_bytes)
         demands.record_arrival(chunk_id, mask)
         self._completed_count += len(keys)
         is_urgent = bool(demands.replies or demands.queued_ids)
@@ -167,7 +159,7 @@ class Scheduler:
 
     def fail_blocks(self, keys: range) -> None:
         """Abandon a transfer. The blocks that a request waits for are fetched again as a demand."""
-        [(chunk_id, mask)] = split_keys(keys)
+        chunk_id, mask = get_blocks(keys)
         chunk = self.cache.chunks[chunk_id]
         if awaited := mask & self._demands.get_awaited_mask(chunk_id):
             self.cache.repeat_fetch(chunk, awaited)
@@ -178,12 +170,12 @@ class Scheduler:
         if is_verified:
             self.complete_blocks(keys, 0)
         else:
-            [(chunk_id, mask)] = split_keys(keys)
+            chunk_id, mask = get_blocks(keys)
             self.cache.fail_load(self.cache.chunks[chunk_id], mask)
             self.fail_blocks(keys)
 
     def complete_spill(self, keys: range, is_written: bool) -> None:
-        [(chunk_id, mask)] = split_keys(keys)
+        chunk_id, mask = get_blocks(keys)
         self.cache.complete_spill(self.cache.chunks[chunk_id], mask, is_written)
 
     def take_demand_instructions(self) -> list[Instruction]:

@@ -286,11 +286,11 @@ class PlanTracker:
         )
 
     def _find_next_uses(self, chunk_id: int, mask: int) -> list[tuple[int, int]]:
-        candidates = []
+        candidates: list[tuple[int, int]] = []
         for plan in self._guides:
-            for position, part in plan.find_positions(chunk_id, mask):
-                candidates.append((plan.origin + position, part))
-        if len(self._guides) == 1:
+            if chunk_id in plan.chunk_entries:
+                candidates += plan.find_positions(chunk_id, mask, plan.origin)
+        if len(candidates) <= 1 or len(self._guides) == 1:
             return candidates
         uses = []
         for next_use, part in sorted(candidates):

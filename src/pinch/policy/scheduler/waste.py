@@ -2,8 +2,6 @@
 
 from dataclasses import dataclass
 
-from pinch.model.digest import BLOCK_BYTES
-
 MAX_WASTED_SHARE = 0.25  # Of the blocks that reads have needed from the cluster.
 MAX_HIT_BALANCE = 32
 DROPPED_BIT_COUNT = 524_287  # A prime. Chunks that share a bit only lose an exemption.
@@ -39,9 +37,6 @@ class WasteLimit:
     """
 
     def __init__(self) -> None:
-        self.unused_bytes = 0  # Prefetched from the network, and not read.
-        # For the cached blocks among those, by chunk ID: their mask, and the bit and padding of a short one.
-        self._unused_blocks: dict[int, tuple[int, int, int]] = {}
         self._allowance = 0.0
         self._miss_count = 0
         self._dropped_chunks = bytearray()  # A bitmap of those that have lost an unread block, once one has.
@@ -54,26 +49,6 @@ class WasteLimit:
         else:
             balance = max(source.max_miss_count - self._miss_count, -1) + 1
             source.max_miss_count = self._miss_count + min(balance, MAX_HIT_BALANCE)
-
-    def record_arrival(self, chunk_id: int, mask: int, unread: int, fetched_bytes: int) -> None:
-        """The blocks of `mask` have arrived. Only the last can be short."""
-        unused, short_bit, padding_bytes = self._unused_blocks.get(chunk_id, (0, 0, 0))
-        if missing_bytes := mask.bit_count() * BLOCK_BYTES - fetched_bytes:
-            short_bit, padding_bytes = 1 << mask.bit_length() - 1, missing_bytes
-        mask &= unread & ~unused
-        self._unused_blocks[chunk_id] = unused | mask, short_bit, padding_bytes
-        self.unused_bytes += mask.bit_count() * BLOCK_BYTES - (padding_bytes if mask & short_bit else 0)
-
-    def record_use(self, chunk_id: int, mask: int) -> None:
-        self.unused_bytes -= self.forget_blocks(chunk_id, mask)
-
-    def forget_blocks(self, chunk_id: int, mask: int) -> int:
-        """Return the bytes that the blocks have added to `unused_bytes`."""
-        unused, short_bit, padding_bytes = self._unused_blocks.pop(chunk_id, (0, 0, 0))
-        if unused & ~mask:
-            self._unused_blocks[chunk_id] = unused & ~mask, short_bit, padding_bytes
-        mask &= unused
-        return mask.bit_count() * BLOCK_BYTES - (padding_bytes if mask & short_bit else 0)
 
     def record_drop(self, chunk_id: int, block_count: int, source: SourceStatistics) -> None:
         source.dropped_blocks += block_count
