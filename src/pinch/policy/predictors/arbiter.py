@@ -10,6 +10,7 @@ from pinch.policy.predictors.base import Observation, Priority, Retention
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import MAX_KIND_COUNT, get_target_key
 from pinch.policy.predictors.price import get_spare_price
+from pinch.policy.predictors.streaks import MIN_STREAK, Streaks
 from pinch.policy.scheduler.plan import (
     CREDIT_PER_USED_BLOCK,
     PROVEN_BLOCKS,
@@ -23,8 +24,6 @@ from pinch.policy.scheduler.tracker import NewBlocks
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MAX_IDLE_REQUEST_COUNT = 4
 MIN_ECONOMICAL_ACCURACY = 0.4
-MIN_STREAK = 4  # Random reads fall into any wide window now and then, but not so often in a row.
-MAX_STREAK_TABLE_COUNT = 1024
 DUPLICATE_CHECK_INTERVAL = 16  # In reads.
 PROBATION_GROWTH = 0.25
 PROBATION_BLOCKS = 256  # A plan of a wasteful source grows normally once it has predicted this many.
@@ -44,9 +43,7 @@ class Arbiter:
         self._coverages: OrderedDict[bytes, float] = OrderedDict()
         self._is_covered = False  # That share is high for the target of the last read.
         self._accounts = Accounts(scheduler)
-        # For each stream and each file: how many of its last uncached reads a plan has matched, by its id().
-        self._stream_streaks: dict[int, dict[int, int]] = {}
-        self._file_streaks: dict[int, dict[int, int]] = {}
+        self._streaks = Streaks()
         self._next_duplicate_check_index = 0
 
     @property
@@ -54,7 +51,7 @@ class Arbiter:
         """Whether so many misses overlap that a guess takes bandwidth from them."""
         return self._scheduler.request_count > MAX_IDLE_REQUEST_COUNT
 
-    def score_plans(self, access: Access, blocks: NewBlocks) -> Observation:
+    def score_plans(self, access: Access, blocks: NewBlocks, is_continuation: bool) -> Observation:
         """Match a read against the plans, credit those that predicted it, and cancel redundant guesses."""
         scheduler, target = self._scheduler, get_target_key(access.file.path)
         coverage = touch_entry(self._coverages, target, float, MAX_KIND_COUNT)
@@ -62,13 +59,15 @@ class Arbiter:
         plans: list[Plan] = []
         reliable_plans: list[Plan] = []
         best, best_wasted_count = None, 0  # The most accurate plan that the reader follows.
-        stream_streaks = self._stream_streaks.get(access.stream, {})
-        file_streaks = self._file_streaks.get(access.file.ordinal, {})
-        streaks: dict[int, int] = {}
-        for plan in scheduler.find_plans(blocks.masks):
-            if plan.prediction.stream not in (None, access.stream):
-                continue
-            if any(
+        named = [
+            plan
+            for plan in scheduler.find_plans(blocks.masks)
+            if plan.prediction.stream in (None, access.stream)
+        ]
+        for plan, streak in self._streaks.select_plans(
+            access, named, blocks.uncached_count > 0, is_continuation
+        ):
+            if reliable_plans and any(
                 other.has_pinned_read and is_redundant(plan.prediction, other, coverage)
                 for other in reliable_plans
             ):
@@ -76,24 +75,14 @@ class Arbiter:
                     scheduler.cancel_plan(plan)
             elif (match := scheduler.match_plan(plan, blocks, access.time)) is not None:
                 used_count, wasted_count, cached_balance = match
-                key = id(plan)
-                streaks[key] = 1 + max(stream_streaks.get(key, 0), file_streaks.get(key, 0))
-                if streaks[key] == 1:
-                    used_count *= plan.has_pinned_read or plan.prediction.priority != Priority.RUN_LENGTH
-                elif (
-                    streaks[key] >= MIN_STREAK
-                    and used_count
-                    and plan.has_explained_read
-                    and (best is None or plan.accuracy > best.accuracy)
-                ):
+                is_followed = streak >= MIN_STREAK and used_count and plan.has_explained_read
+                if is_followed and (best is None or plan.accuracy > best.accuracy):
                     best, best_wasted_count = plan, wasted_count
                 self._credit_plan(plan, used_count, wasted_count, cached_balance, reliable_plans)
                 plans.append(plan)
                 reliable_plans += [plan] * is_reliable(plan)
         if best is not None:
             self._accounts.reward_plan(best, best_wasted_count)
-        if blocks.uncached_count:
-            self._record_streaks(access, streaks)
         priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
         if priority == Priority.LOOKAHEAD:
             for plan in plans:
@@ -165,11 +154,6 @@ class Arbiter:
     def cancel_plan(self, plan: Plan) -> None:
         self._scheduler.cancel_plan(plan)
 
-    def _record_streaks(self, access: Access, streaks: dict[int, int]) -> None:
-        if len(self._stream_streaks) + len(self._file_streaks) > MAX_STREAK_TABLE_COUNT:
-            self._stream_streaks, self._file_streaks = {}, {}
-        self._stream_streaks[access.stream] = self._file_streaks[access.file.ordinal] = streaks
-
     def _cancel_redundant_replays(self, plans: list[Plan]) -> None:
         """Of the plans that match one read, cancel duplicates, and this run's trace beside a forecast."""
         has_forecast = any(
@@ -194,8 +178,9 @@ class Arbiter:
     def _credit_plan(
         self, plan: Plan, used_count: int, wasted_count: int, cached_balance: int, earlier_plans: list[Plan]
     ) -> None:
-        exact_plans = (other for other in earlier_plans if not other.prediction.credit_per_access)
-        if plan.prediction.credit_per_access and any(other.is_proven for other in exact_plans):
+        if plan.prediction.credit_per_access and any(
+            other.is_proven and not other.prediction.credit_per_access for other in earlier_plans
+        ):
             used_count = 0  # A wider fetch avoids no miss that an exact plan avoids.
         plan.record_outcome(used_count, wasted_count, cached_balance, self._scheduler.max_credit)
         if plan.growth == PROBATION_GROWTH and plan.confirmed_count > PROBATION_BLOCKS:

@@ -92,8 +92,8 @@ class Ensemble:
             self.index.observe_repeat(access)
             history.extend_run(access.file, access.offset, access.length)
             return
-        read = arbiter.score_plans(access, blocks)
         history.add_access(access)
+        read = arbiter.score_plans(access, blocks, history.run.access_count > 1)
         for release in self._density.propose_releases():
             arbiter.accept_proposal(release)
         for predictor in self._predictors:
