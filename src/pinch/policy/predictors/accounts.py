@@ -50,11 +50,11 @@ class Accounts:
             prediction.source, prediction.max_waste_ratio, free_blocks + earned_blocks
         )
 
-    def reward_plan(self, plan: Plan, wasted_count: int) -> None:
+    def reward_plan(self, plan: Plan, wasted_count: int, is_continuation: bool) -> None:
         """Pay the price of a miss to the plan that has avoided it, and refund the skipped entries."""
         account, price = self.get_account(plan.prediction.source), get_spare_price(self._scheduler)
         account.trials.record_success()
-        account.statistics.earned_blocks += int(price)
+        account.statistics.earned_blocks += 0 if is_continuation else int(price)
         if not plan.has_pinned_read and plan.is_proven:  # The waste of earlier plans must not stop this one.
             account.statistics.cancel_debt(min(plan.confirmed_count, int(plan.credit)))
         if plan.prediction.credit_per_access:  # It expects to be skipped, also on a busy cluster.

@@ -82,7 +82,7 @@ class Arbiter:
                 plans.append(plan)
                 reliable_plans += [plan] * is_reliable(plan)
         if best is not None:
-            self._accounts.reward_plan(best, best_wasted_count)
+            self._accounts.reward_plan(best, best_wasted_count, is_continuation)
         priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
         if priority == Priority.LOOKAHEAD:
             for plan in plans:
@@ -122,9 +122,7 @@ class Arbiter:
         is_guess = proposal.priority > Priority.LOOKAHEAD or proposal.initial_accuracy < 1
         is_funded = not (self._is_covered and is_guess and proposal.priority != Priority.RUN_LENGTH)
         if not (is_funded and self._accounts.is_funded(proposal)):
-            is_promising = proposal.is_confident or (
-                proposal.priority == Priority.REPLAY and not is_weak_alignment
-            )
+            is_promising = proposal.is_confident or not is_guess
             if not (is_promising or self._accounts.get_account(proposal.source).trials.admit_attempt()):
                 return False
         plan = self.start_plan(proposal, is_funded=is_funded)

@@ -140,7 +140,8 @@ class ShiftPredictor:
         own_plans = [plan for plan in read.plans if plan.prediction.priority == Priority.SHIFT]
         # A young plan misses for lack of credit. An older one has drifted from the reader.
         is_following = any(
-            plan.has_explained_read and plan.head < plan.prediction.min_reorder_count for plan in own_plans
+            plan.has_explained_read and (plan.head < plan.prediction.min_reorder_count or not read.is_absent)
+            for plan in own_plans
         )
         if not (read.is_costly and read.may_search) or is_following:
             return

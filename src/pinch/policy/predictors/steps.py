@@ -7,6 +7,7 @@ round offsets, and visits are missing where the page cache has served them.
 import itertools
 import math
 import mmap
+import operator
 import statistics
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -149,8 +150,9 @@ def estimate_range(current: Pass, step: float) -> tuple[int, int]:
     """Return the offset and the length that cover the newest visit, and each later one when stepped."""
     starts, ends = zip(*current.get_ranges(step), strict=True)
     jitter = max(starts) - min(starts)
-    if is_paged(current.visits) and max(starts) < min(ends) + mmap.PAGESIZE:
-        # Each fault's window contains what the reader touches.
+    is_short = statistics.median(map(operator.sub, ends, starts)) <= BLOCK_BYTES
+    if is_short and is_paged(current.visits) and max(starts) < min(ends) + mmap.PAGESIZE:
+        # Each visit is one fault, whose window contains what the reader touches.
         margin = min(jitter, mmap.PAGESIZE)
         return max(starts) - margin, min(ends) - max(starts) + 2 * margin
     return min(starts) - jitter // 2, max(ends) - min(starts) + jitter
