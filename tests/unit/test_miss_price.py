@@ -65,6 +65,16 @@ def test_dense_scan_after_wasteful_sparse_passes_is_predicted_on_a_busy_cluster(
     assert simulation.run(scan).miss_count - sparse_miss_count < len(scan) / 10
 
 
+@pytest.mark.parametrize("length", [128 * KIB, MIB])
+def test_dense_scan_after_a_sparse_pass_is_predicted(length):
+    """The replay of the sparse pass is right too, and must not take the scan's slots."""
+    simulation = create_simulation()
+    sparse = [Read(b"a.bin", offset, 128 * KIB, 0.001) for offset in range(0, 600 * MIB, 1536 * KIB)]
+    sparse_miss_count = simulation.run(sparse).miss_count
+    scan = [Read(b"a.bin", offset, length, length / 150e6) for offset in range(0, 600 * MIB, length)]
+    assert simulation.run(scan).miss_count - sparse_miss_count < len(scan) / 20
+
+
 def test_sparse_pass_after_a_dense_one_is_predicted():
     dense = [
         Read(path, index * 384 * KIB, 256 * KIB, 0.002)

@@ -51,21 +51,20 @@ class Arbiter:
         """Whether so many misses overlap that a guess takes bandwidth from them."""
         return self._scheduler.request_count > MAX_IDLE_REQUEST_COUNT
 
-    def score_plans(self, access: Access, blocks: NewBlocks, is_continuation: bool) -> Observation:
-        """Match a read against the plans, credit those that predicted it, and cancel redundant guesses."""
+    def score_plans(self, access: Access, blocks: NewBlocks, run_read_count: int) -> Observation:
+        """Match a read against the plans, credit those that predicted it, and cancel redundant guesses.
+
+        `run_read_count` is 1 unless the read continues an earlier one.
+        """
         scheduler, target = self._scheduler, get_target_key(access.file.path)
         coverage = touch_entry(self._coverages, target, float, MAX_KIND_COUNT)
         self._is_covered = coverage > 1 / 2
         plans: list[Plan] = []
         reliable_plans: list[Plan] = []
         best, best_wasted_count = None, 0  # The most accurate plan that the reader follows.
-        named = [
-            plan
-            for plan in scheduler.find_plans(blocks.masks)
-            if plan.prediction.stream in (None, access.stream)
-        ]
+        named = scheduler.find_plans(blocks.masks)
         for plan, streak in self._streaks.select_plans(
-            access, named, blocks.uncached_count > 0, is_continuation
+            access, named, blocks.uncached_count > 0, run_read_count
         ):
             if reliable_plans and any(
                 other.has_pinned_read and is_redundant(plan.prediction, other, coverage)
@@ -82,7 +81,9 @@ class Arbiter:
                 plans.append(plan)
                 reliable_plans += [plan] * is_reliable(plan)
         if best is not None:
-            self._accounts.reward_plan(best, best_wasted_count, is_continuation)
+            self._accounts.reward_plan(best, best_wasted_count, run_read_count > 1)
+            if blocks.is_absent and best.pinned_count < best.credit / 4:
+                self._cancel_partial_plans(plans, best)
         priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
         if priority == Priority.LOOKAHEAD:
             for plan in plans:
@@ -151,6 +152,13 @@ class Arbiter:
 
     def cancel_plan(self, plan: Plan) -> None:
         self._scheduler.cancel_plan(plan)
+
+    def _cancel_partial_plans(self, plans: list[Plan], best: Plan) -> None:
+        """`best` has missed for lack of slots. Take those of plans that name only a part of what it names."""
+        for plan in plans:
+            is_partial = not plan.has_explained_read and plan.prediction.priority >= Priority.REPLAY
+            if is_partial and plan.pinned_count > max(best.pinned_count, PROVEN_BLOCKS):
+                self._scheduler.cancel_plan(plan)
 
     def _cancel_redundant_replays(self, plans: list[Plan]) -> None:
         """Of the plans that match one read, cancel duplicates, and this run's trace beside a forecast."""

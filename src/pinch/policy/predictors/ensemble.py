@@ -93,7 +93,7 @@ class Ensemble:
             history.extend_run(access.file, access.offset, access.length)
             return
         history.add_access(access)
-        read = arbiter.score_plans(access, blocks, history.run.access_count > 1)
+        read = arbiter.score_plans(access, blocks, history.run.access_count)
         for release in self._density.propose_releases():
             arbiter.accept_proposal(release)
         for predictor in self._predictors:
