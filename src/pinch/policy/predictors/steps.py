@@ -75,6 +75,8 @@ class StepFitter:
     def predict_passes(self, visits: list[Visit]) -> Prediction | None:
         """Predict from a step that this pass or an earlier one has proven."""
         self._learn_step(visits)
+        if visits and visits[0].end - visits[0].start > 2 * abs(self._step):
+            return None  # The reader now scans, and the step's window would take that scan's slots.
         passes: list[Pass] = []
         while self._step and visits and len(passes) < 3:
             passes.append(find_pass(visits, self._step, STEP_COUNTS, BLOCK_BYTES))
