@@ -79,7 +79,7 @@ class IndexPredictor:
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
         scheduler = self._scheduler
-        is_missed = read.is_absent or read.is_on_disk
+        is_missed = read.is_costly or read.is_on_disk
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
         self._queue_read(access, is_predicted, is_missed)
         is_jump = self._history.run.access_count == 1
