@@ -12,7 +12,7 @@ only large differences in stall mean anything. *Sent* is the cluster's bytes, pa
 
 | Option | Run | Stall s, against forwarding | Sent |
 | --- | --- | --- | --- |
-| Prefetch goes directly to a new connection (0a3f567) | 1.3 GB, three runs | 16.4, 11.2, 11.1 against 4.0, 3.2, 3.4 | 1.06 to 1.13 |
+| Prefetch goes directly to a new connection (0a3f567) | 1.3 GB, three runs | 16.4, 11.2, 11.1 against 4.0, 3.2, 3.4 | 1.13, 1.07, 1.05 |
 | One such connection in 8 round trips, and all stay open (48558bb) | 1.3 GB, two runs | 11.6, 10.5 against 4.1, 3.3 | 1.7, 1.8 |
 | | 12 GB | 57 against 35 | 1.14 |
 | **Connect and pad in the background** (68f973b) | 8 GB | 15 against 22 | 1.13 against 1.93 |

@@ -24,8 +24,8 @@ connections in each direction and every fill would be repeated 62 times. Neither
 | --- | --- | --- | --- |
 | Before | 180 | 5.5, 14.7, 19.2 | 3.9 |
 | Shared, connected proxies | 6 | 5.2, 6.5, 7.7 | 2.0 |
-| 64 nodes, through proxies, two runs | 7, 8 | 4.6, 5.8, 8.0 | 1.9, 1.9 |
-| 64 nodes, connected to all, without proxies | 6, 7 | 4.9, 6.3, 13 | 2.7, 2.3 |
+| 64 nodes, through proxies, two runs | 7, 8 | 4.6, 5.8, 8.0; 4.7, 5.8, 7.9 | 1.9, 1.9 |
+| 64 nodes, connected to all, without proxies | 6, 7 | 5.0, 6.9, 14.2; 4.8, 5.8, 11.9 | 2.7, 2.3 |
 
 A proxy now costs no more than a direct read. But a read still takes 3 to 4 ms more than the bare link on this machine. At 20 ms the analysis saw a median of
 25.5 ms, of which 24.4 lay between the agent's request and its response. That remainder was not divided further.
@@ -56,6 +56,9 @@ The bytes fetched did not change.
 "With all changes" includes other work on the worker. With shared proxies alone, the median at 2 ms went from 0.88 and 0.51 s to 0.46 and 0.47.
 **At 20 ms the target is missed.** The first two pairs show no gain. They ran beside another benchmark in the same scheduling group, and the first run's reads
 varied from 24 to 80 ms before any other run had started. The last two pairs had their own group.
+
+Four first runs of the short day's mix, on 8 nodes, took 1.80 times the local time before these changes and those to priority and routing, and 1.82 after
+(4906b09 and fa9a7ee, one trial each).
 
 ## Questions that only real machines can answer
 
