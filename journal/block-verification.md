@@ -15,7 +15,8 @@ digests. `agent/transfer.py` is the only path from the network to the cache.
 
 **Verify, then copy.** Receiving straight into the slot would save one copy (5.6% of the agent's profile, including
 the table update). It was rejected because a hedged request has two responses for one slot, and the slower one could
-write unverified bytes into a block that readers already see. The arena only ever receives verified bytes.
+write unverified bytes into a block that readers already see. The arena only ever received verified bytes, until
+[one response at a time](byte-path.md#receiving-into-the-slot) was allowed to write to an unpublished slot.
 
 **Readers.** A hit is a copy between two reads of the slot's generation. Checking the key alone is not enough: a slot
 can hold another block during the copy and get the same key back (`tests/unit/test_arena.py`). Pins held by readers
