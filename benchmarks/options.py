@@ -16,6 +16,7 @@ from benchmarks.mix import MIB, MIX, select_runs
 from benchmarks.mix_definition import MixDefinition
 from benchmarks.real_worker.mix import REAL_WORKER_MIX
 from benchmarks.systems import LOCAL, MOUNT_PEERS, PEERS, PINCH_SYSTEMS
+from benchmarks.unseen.mix import UNSEEN_MIX
 from benchmarks.workload import characterize_run
 
 DEFAULT_DIRECTORY = Path(__file__).parent.parent / "build" / "benchmark"
@@ -24,6 +25,7 @@ ALL_SYSTEMS = (LOCAL, *PINCH_SYSTEMS, *PEERS)
 MIXES = {
     "day": MixDefinition(MIX, ALL_SYSTEMS, generate_dataset, characterize_run, DEFAULT_SEED),
     "idioms": IDIOM_MIX,
+    "unseen": UNSEEN_MIX,
     "real": REAL_WORKER_MIX,
     "layout": LAYOUT_MIX,
     **LIBRARY_MIXES,
