@@ -427,12 +427,11 @@ def test_positions_drawn_before_each_read_cause_no_forecast():
 def test_failed_search_is_repeated_only_after_many_more_steps(monkeypatch):
     passes = []
 
-    def record_pass(search, memories):
+    def record_pass(search, kind, memories):
         passes.append(memories)
         return iter(())
 
-    for name in ("search_likely_sequences", "search_other_sequences", "search_wide_columns"):
-        monkeypatch.setattr(Search, name, record_pass)
+    monkeypatch.setattr(Search, "start_pass", record_pass)
     run_loop("for _ in range(300): read(770 * random.randrange(1_000_000))")
     assert 4 <= len(passes) <= 10
 

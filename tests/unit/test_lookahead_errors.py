@@ -12,7 +12,7 @@ from pinch.worker.lookahead.search import Search
 from pinch.worker.lookahead.tracks import Track
 
 
-@pytest.mark.parametrize(("owner", "name"), [(Search, "search_likely_sequences"), (Track, "add_visit")])
+@pytest.mark.parametrize(("owner", "name"), [(Search, "start_pass"), (Track, "add_visit")])
 def test_later_reads_are_followed_after_an_exception(monkeypatch, owner, name):
     calls = []
 

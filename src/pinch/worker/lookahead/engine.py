@@ -105,8 +105,10 @@ class Lookahead:
 
     @property
     def has_work(self) -> bool:
-        can_search = self._refinement or (self._choose_pass_kind() and self._list_searched_tracks())
-        return bool(self._changed_tracks or (self._budget.has_credit and can_search))
+        return bool(
+            self._changed_tracks
+            or (self._budget.has_credit and (self._refinement or self._choose_pass_kind()))
+        )
 
     def is_following(self, target: Target) -> bool:
         space = self._spaces.get((target.path, target.name))
@@ -158,8 +160,8 @@ class Lookahead:
                 deadline = time.thread_time() + SLICE_SECONDS
                 if not any(time.thread_time() > deadline for _ in self._refinement):
                     self._refinement = None
-            elif self._budget.has_credit and self._choose_pass_kind():
-                self._run_slice()
+            elif self._budget.has_credit and (kind := self._choose_pass_kind()):
+                self._run_slice(kind)
         self._budget.charge_time(time.thread_time() - start_time)
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
@@ -231,13 +233,15 @@ class Lookahead:
             self._match_batches(group, itertools.chain(recent, self._search.retained_batches))
 
     def _choose_pass_kind(self) -> PassKind | None:
-        return next(
-            (kind for kind in PassKind if kind in self._passes or self._budget.is_pass_due(kind)), None
-        )
+        """The first pass need not wait for a pattern, since its containers are retained."""
+        kinds = [kind for kind in PassKind if kind in self._passes or self._budget.is_pass_due(kind)]
+        if not (kinds and (tracks := self._list_searched_tracks())):
+            return None
+        is_first = PassKind.CONTAINERS in self._passes or self._budget.is_first_pass
+        return kinds[0] if is_first or any(track.can_match for track in tracks) else None
 
-    def _run_slice(self) -> None:
-        if not ((kind := self._choose_pass_kind()) and (tracks := self._list_searched_tracks())):
-            return
+    def _run_slice(self, kind: PassKind) -> None:
+        tracks = self._list_searched_tracks()
         if kind not in self._passes:
             self._budget.start_pass(kind)
             self._passes[kind] = self._run_pass(kind, tracks)
@@ -249,13 +253,8 @@ class Lookahead:
 
     def _run_pass(self, kind: PassKind, tracks: list[Track]) -> Pass:
         """A track that the reader had left before the pass is searched again only after its next miss."""
-        search_memories = {
-            PassKind.LIKELY: self._search.search_likely_sequences,
-            PassKind.OTHER: self._search.search_other_sequences,
-            PassKind.WIDE: self._search.search_wide_columns,
-        }[kind]
         misses = [track.miss for track in tracks if track.miss]
-        yield from search_memories(self._processes.list_memories(misses[0].pid))
+        yield from self._search.start_pass(kind, self._processes.list_memories(misses[0].pid))
         for track in tracks:
             if track.miss and track.miss in misses and track.miss.read_number < misses[0].read_number:
                 track.miss = None

@@ -7,7 +7,7 @@ import itertools
 import math
 from bisect import bisect_left, bisect_right
 from collections import OrderedDict
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 
@@ -21,6 +21,7 @@ from pinch.worker.lookahead.containers import (
 from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.objects import Kind, get_object_type
 from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_raw_runs
+from pinch.worker.lookahead.search_budget import PassKind
 from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_segments
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Run, Sequence, create_batches
 
@@ -33,7 +34,7 @@ MAX_PAIR_COUNT = 96
 MIN_TABLE_LENGTH = 16
 MAX_RECENT_COUNT = 12
 MAX_FILE_COLUMN_COUNT = 32
-COLUMN_STEPS = (range(2, 5), range(5, 17))
+NARROW_STEPS, WIDE_STEPS = range(2, 5), range(5, 17)  # Only a matrix without a header needs them.
 
 Pass = Iterator[Batch | None]
 
@@ -81,23 +82,31 @@ class Search:
         columns = [column for column in self._list_file_columns() if column.is_numeric]
         return [Sequence.from_column(memory, column) for column in columns[:MAX_FILE_COLUMN_COUNT]]
 
-    def search_likely_sequences(self, memories: list[ProcessMemory]) -> Pass:
-        """The starts of containers, also as indexes of each other, then files' columns and raw arrays."""
-        segment_lists = []
+    def _search_containers(self, memories: list[ProcessMemory]) -> Pass:
+        """The starts of containers, directly and as indexes of each other, and of the columns of files."""
         if self.retained_batches[0]:
             self.retained_batches = [Batch(), self.retained_batches[0]]
         for memory in memories:
-            segments = (yield from list_segments(memory)).likely
-            segment_lists.append(segments)
-            containers = yield from self._search_containers(memory, segments)
+            containers: list[Sequence] = []
+            for segment in (yield from list_segments(memory)).likely:
+                found = list(filter(self._is_needed, iterate_containers(memory, segment)))
+                containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
+                del containers[MAX_CONTAINER_COUNT:]
+                yield from self._retain_heads(found, HEAD_LENGTH)
+                yield None
             yield from self._retain_heads(pair_containers(containers), INDIRECT_HEAD_LENGTH)
         for memory in memories[-1:]:
             yield from self._retain_heads(self.list_file_sequences(memory), INDIRECT_HEAD_LENGTH)
         self.retained_batches[1] = Batch()
-        for memory, segments in zip(memories, segment_lists, strict=True):
-            yield from search_raw_arrays(memory, segments, [1])
 
-    def search_other_sequences(self, memories: list[ProcessMemory]) -> Pass:
+    def start_pass(self, kind: PassKind, memories: list[ProcessMemory]) -> Pass:
+        if kind in (PassKind.RAW, PassKind.WIDE):
+            return search_likely_segments(WIDE_STEPS if kind is PassKind.WIDE else [1], memories)
+        return (self._search_containers if kind is PassKind.CONTAINERS else self._search_other_sequences)(
+            memories
+        )
+
+    def _search_other_sequences(self, memories: list[ProcessMemory]) -> Pass:
         """Dictionaries, the rest of long containers, columns of narrow raw matrices, and large raw arrays."""
         segment_lists = []
         for memory in memories:
@@ -108,26 +117,9 @@ class Search:
                 )
                 yield from create_batches(iterate_tails(filter(self._is_needed, containers)))
                 yield None
-            yield from search_raw_arrays(memory, segments.likely, COLUMN_STEPS[0])
+            yield from search_raw_arrays(memory, segments.likely, NARROW_STEPS)
         for memory, segments in zip(memories, segment_lists, strict=True):
             yield from search_raw_arrays(memory, segments.unlikely, [1])
-
-    def search_wide_columns(self, memories: list[ProcessMemory]) -> Pass:
-        """It costs as much as the other passes together, and only a matrix without a header needs it."""
-        for memory in memories:
-            yield from search_raw_arrays(memory, (yield from list_segments(memory)).likely, COLUMN_STEPS[1])
-
-    def _search_containers(
-        self, memory: ProcessMemory, segments: list[range]
-    ) -> Generator[Batch | None, None, list[Sequence]]:
-        containers: list[Sequence] = []
-        for segment in segments:
-            found = list(filter(self._is_needed, iterate_containers(memory, segment)))
-            containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
-            del containers[MAX_CONTAINER_COUNT:]
-            yield from self._retain_heads(found, HEAD_LENGTH)
-            yield None
-        return containers
 
     def _retain_heads(self, sequences: list[Sequence], length: int) -> Iterator[Batch]:
         for batch in create_batches(iterate_heads(sequences, length)):
@@ -145,7 +137,7 @@ def iterate_heads(sequences: Iterable[Sequence], length: int) -> Iterator[Run]:
 
 
 def iterate_tails(sequences: Iterable[Sequence]) -> Iterator[Run]:
-    """Yield what the likely pass omits."""
+    """Yield what the pass over containers omits."""
     for sequence in sequences:
         owner_type = get_object_type(sequence.memory, sequence.owner_address)
         start = 0 if owner_type and owner_type.kind is Kind.DICT else HEAD_LENGTH
@@ -163,6 +155,11 @@ def iterate_similar_runs(memory: ProcessMemory, segment: range, model: Sequence)
     table = model.table if model.value_encoding.content is Content.NAME else None
     similar = (other._replace(table=table) for other in containers if other.encoding == model.encoding)
     return iterate_heads(similar, INDIRECT_HEAD_LENGTH)
+
+
+def search_likely_segments(steps: Iterable[int], memories: list[ProcessMemory]) -> Pass:
+    for memory in memories:
+        yield from search_raw_arrays(memory, (yield from list_segments(memory)).likely, steps)
 
 
 def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Iterable[int]) -> Pass:

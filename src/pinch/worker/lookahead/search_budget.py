@@ -11,14 +11,15 @@ EAGER_CHECK_COUNT = 8
 
 
 class PassKind(Enum):
-    LIKELY = auto()
+    CONTAINERS = auto()
+    RAW = auto()
     OTHER = auto()
     WIDE = auto()
 
 
 # The later kinds cost more and find less.
-FIRST_PASS_COUNTS = {PassKind.LIKELY: 0, PassKind.OTHER: 8, PassKind.WIDE: 24}
-INTERVAL_MULTIPLES = {PassKind.LIKELY: 1, PassKind.OTHER: 4, PassKind.WIDE: 8}
+FIRST_PASS_COUNTS = {PassKind.CONTAINERS: 0, PassKind.RAW: 2, PassKind.OTHER: 8, PassKind.WIDE: 24}
+INTERVAL_MULTIPLES = {PassKind.CONTAINERS: 1, PassKind.RAW: 2, PassKind.OTHER: 8, PassKind.WIDE: 8}
 
 
 class SearchBudget:
@@ -32,6 +33,10 @@ class SearchBudget:
     @property
     def has_credit(self) -> bool:
         return self._credit_seconds > 0
+
+    @property
+    def is_first_pass(self) -> bool:
+        return not self._next_pass_counts[PassKind.CONTAINERS]
 
     def add_misses(self, seconds: float, has_new_step: bool) -> None:
         share = 1 / (1 + (self._failed_seconds / FAILURE_SECONDS) ** 4)
@@ -53,13 +58,15 @@ class SearchBudget:
         if is_conclusive:
             self._credit_seconds, self._failed_seconds = max(self._credit_seconds, RESULT_CREDIT_SECONDS), 0
             self._reset_passes()
-            self._next_pass_counts[PassKind.LIKELY] += 1  # Other readers' misses may have the same result.
+            self._next_pass_counts[PassKind.CONTAINERS] += (
+                1  # Other readers' misses may have the same result.
+            )
 
     def is_pass_due(self, kind: PassKind) -> bool:
         return self._miss_count >= self._next_pass_counts[kind]
 
     def start_pass(self, kind: PassKind) -> None:
-        """The likely pass starts after 0, 4, 12 and 52 missed steps, and then after every 256."""
+        """The pass over containers starts after 0, 4, 12 and 52 missed steps, and then after every 256."""
         interval = min(self._miss_count**2 // 4 + 4, MAX_PASS_INTERVAL)
         self._next_pass_counts[kind] = self._miss_count + INTERVAL_MULTIPLES[kind] * interval
 

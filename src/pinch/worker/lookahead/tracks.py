@@ -16,6 +16,7 @@ from pinch.worker.lookahead.candidates import (
     match_pattern,
 )
 from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Cursor
+from pinch.worker.lookahead.files import FileSpace
 from pinch.worker.lookahead.matching import Pairs, Pattern, create_patterns
 from pinch.worker.lookahead.nesting import MAX_SLICE_LENGTH, InnerLoop, OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
@@ -28,6 +29,7 @@ MAX_AXIS_COUNT = 2  # That are searched. The others are found beside them.
 MAX_MISS_AGE = 48  # In steps. After that, other predictors are doing well without a cursor.
 RECORD_STEP_COUNT = FIRST_REFINEMENT_INTERVAL = 8
 LEAD_STEP_COUNT = 48  # How far before the end of an inner sequence the next one is forecast.
+EARLY_STEP_COUNTS = range(2, 12)  # Enough to suspect a loop, but maybe too few for a pattern.
 MIN_FOUND_COUNT = 3  # Restarts before an outer loop is sought.
 MAX_PENDING_COUNT = 3  # Besides one for each reader.
 
@@ -65,7 +67,15 @@ class Track:
     def can_search(self) -> bool:
         if not (self.miss and self.needs_cursor) or self.history.is_scanning(self.miss.stream):
             return False
-        return bool(self.previous or self._get_patterns() or self.needs_names)
+        is_early = (
+            not isinstance(self.history.space, FileSpace)
+            and len(self.history.list_steps()) in EARLY_STEP_COUNTS
+        )
+        return is_early or self.can_match
+
+    @property
+    def can_match(self) -> bool:
+        return bool(self.previous or self.needs_names or self._get_patterns())
 
     @property
     def is_restarting_records(self) -> bool:
