@@ -46,3 +46,4 @@ class Forecast(NamedTuple):
     source: str = "lookahead"  # Or "shift.chunks" for the order of earlier chunks.
     used_share: float = 1  # Of the extents' blocks. The rest is a margin around uncertain positions.
     is_ordered: bool = True  # Otherwise any of the extents may be read next.
+    stream: int | None = None  # If set, other threads read its blocks only by chance.

@@ -69,6 +69,7 @@ class Cursor:
         self._read_indexes = {index for index, _ in pairs}
         self._is_loaded = False  # `_indexes` end where the sequence does.
         self._forecast_indexes = range(0)
+        self._forecast_stream: int | None = None
         self._section: Box = ()
         self._next_fit_count = self._next_replacement_count = 0
         self._is_outdated = True
@@ -236,8 +237,26 @@ class Cursor:
         idle_count = self.history.step_count - max(number for _, number in self._positions.values())
         return idle_count > (MAX_SKIPPED_COUNT if self.is_finished else MAX_HORIZON // 4)
 
-    def create_forecast(self) -> Forecast | None:
-        """Return a forecast that extends or replaces the last one, if one is due."""
+    def create_forecast(self, has_rivals: bool) -> Forecast | None:
+        """Return a forecast that extends or replaces the last one, if one is due.
+
+        With `has_rivals`, other readers follow other sequences, so their reads must not confirm this one.
+        """
+        is_private = (
+            has_rivals
+            and len(self._positions) == 1
+            and not (self.is_pending or self.history.space.merges_threads)
+        )
+        stream = next(iter(self._positions)) if is_private else None
+        forecast = self._extend_forecast()
+        if forecast is None and stream != self._forecast_stream and not self._is_outdated:
+            forecast = Forecast(self.forecast_id, [], [], 0, 0, True)
+        if forecast is None:
+            return None
+        self._forecast_stream = stream
+        return forecast._replace(stream=stream)
+
+    def _extend_forecast(self) -> Forecast | None:
         span = self._get_span()
         horizon = min(max(4 * self.step_count, MIN_HORIZON), MAX_HORIZON) + len(span)
         if self.step_count >= self._next_fit_count:

@@ -120,12 +120,16 @@ class Track:
         for cursor in filter(Cursor.is_abandoned, self.cursors.copy()):
             self._retire_cursor(cursor)
         self._add_pending_cursors()
+        has_rivals = sum(not cursor.is_pending for cursor in self.cursors) > 1
         for cursor in self.cursors:
-            if forecast := cursor.create_forecast():
+            if forecast := cursor.create_forecast(has_rivals):
                 self.previous = self.previous if cursor.is_pending else cursor
                 forecast.replaced_ids.extend(self._retired_ids)
                 self._retired_ids.clear()
                 yield forecast
+        if self._retired_ids:
+            retired_ids, self._retired_ids = self._retired_ids, []
+            yield Forecast(-1, retired_ids, [], 0, 0, False)
 
     def iterate_candidates(self, batch: Batch) -> Iterator[Candidate]:
         space = self.history.space
@@ -258,7 +262,7 @@ class Track:
         self.cursors.remove(cursor)
         cursor.step_extents.clear()
         self._pending_indexes.pop(cursor, None)
-        self._retired_ids.append(cursor.forecast_id)
+        self._retired_ids += [cursor.forecast_id] * (cursor.forecast_id >= 0)
 
     def _list_orders(self) -> list[list[Step]]:
         """A loop's steps are consecutive in a thread, in a process, or among all threads of a pool."""
