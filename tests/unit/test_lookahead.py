@@ -30,6 +30,7 @@ IMAGES = sorted(
 FILE_SIZES = dict.fromkeys([*IMAGES, *(f"cells/cell_{index}.npy" for index in range(3000))], 30_000)
 FILE_SIZES |= {f"trials/t{index:04}/{name}.dat": 30_000 for index in range(1500) for name in ("a", "b")}
 FILE_SIZES |= {f"sessions/day-{index}.bin": (2000 + 100 * index) * 100_000 + 128 for index in range(6)}
+FILE_SIZES |= {f"takes/take-{index:03}.bin": 60_000_000 for index in range(400)}
 LIST_IMAGES = (
     "import hashlib; from pathlib import Path; paths = sorted("
     "f'/data/images/class-{i % 4}/{hashlib.md5(bytes(i)).hexdigest()[:10]}.png' for i in range(3000))\n"
@@ -197,6 +198,31 @@ LOOPS = {
         rows, is_bad = draw_rows(2000), generator.random(2000) < 0.83
         for index in range(2000):
             if not is_bad[index]: read(770 * rows[index])
+    """,
+    "subset": """
+        rows, subset = np.sort(draw_rows(900)), generator.permutation(900)[:300].tolist()
+        for index in generator.permutation(300).tolist(): read(770 * rows[subset[index]])
+    """,
+    "pairs of rows": """
+        for pair in list(map(tuple, draw_rows(600).reshape(-1, 2).tolist())):
+            for row in pair: read(770 * row)
+    """,
+    "triplets from three arrays": """
+        for rows in zip(draw_rows(200), draw_rows(200), draw_rows(200)):
+            for row in rows: read(770 * row)
+    """,
+    "stack": "rows = draw_rows().tolist()\nwhile rows: read(770 * rows.pop())",
+    "queue": "rows = draw_rows().tolist()\nwhile rows: read(770 * rows.pop(0))",
+    "packed names": LIST_IMAGES
+    + "import re; packed = bytes(8) + ''.join(globals().pop('ranked')).encode()\n"
+    + "for match in re.finditer(rb'/data.*?png', packed): read_file(match[0].decode())",
+    "records with packed names": DRAW_RECORDS
+    + "packed = bytes(8) + ''.join(paths[day] for day, _ in rows).encode()\n"
+    + "frames = np.array([frame for _, frame in globals().pop('rows')])\n"
+    + "for index, frame in enumerate(frames): read_frame(packed[8 + 18 * index :][:18].decode(), frame)",
+    "records of many files": """
+        records = [(f"/data/takes/take-{random.randrange(400):03}.bin", row) for row in draw_rows().tolist()]
+        for path, row in records: read(50 * row, 30_000, path.removeprefix("/data/"))
     """,
     "batches of a parent": """
         def read_batch(rows):

@@ -10,7 +10,7 @@ from pinch.policy.inference.formats.base import Decoder
 from pinch.policy.inference.formats.npy import NpyDecoder
 from pinch.policy.inference.formats.text import TextDecoder
 from pinch.policy.inference.formats.zarr import METADATA_NAMES, ZarrDecoder, iterate_array_paths, join_path
-from pinch.policy.inference.protocol import HDF5_SUFFIXES, INDEX_SUFFIXES, TEXT_SUFFIXES
+from pinch.policy.inference.protocol import HDF5_SUFFIXES, TEXT_SUFFIXES
 from pinch.policy.inference.source import Read, Source
 from pinch.policy.inference.targets import MIN_TARGET_BYTES, Location
 
@@ -41,7 +41,7 @@ class Catalog:
         self._read_count += len(reads)
         size = reads[0].file_size if path == reads[0].path else None
         if size is not None and size < MIN_TARGET_BYTES:
-            if path.lower().endswith(INDEX_SUFFIXES):
+            if path.lower().endswith((".npy", *TEXT_SUFFIXES, *HDF5_SUFFIXES)):
                 self._pending_sizes.pop(path, None)
                 self._pending_sizes = dict(
                     [*self._pending_sizes.items(), (path, size)][-MAX_PENDING_FILE_COUNT:]

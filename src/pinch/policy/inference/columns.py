@@ -15,7 +15,7 @@ MAX_ROW_LENGTH = 1 << 16  # Of a matrix whose rows are used as columns.
 MIN_ROW_COUNT = 4
 MAX_MATRIX_WIDTH = 16
 MAX_FIELD_COUNT = 64
-MAX_LABEL_BYTES = 32
+MAX_LABEL_BYTES = 160
 
 
 @dataclass(eq=False)

@@ -32,8 +32,6 @@ MAX_FORECAST_EXTENTS = 1024
 
 HDF5_SUFFIXES = (".h5", ".hdf5", ".hdf", ".he5", ".nwb", ".mat", ".nc", ".h5ad", ".nix", ".snirf", ".ims")
 TEXT_SUFFIXES = (".tsv", ".csv", ".txt")
-ZARR_SUFFIXES = ("zarr.json", ".zarray", ".zmetadata")
-INDEX_SUFFIXES = (".npy", *ZARR_SUFFIXES, *TEXT_SUFFIXES, *HDF5_SUFFIXES)
 
 
 class Forecast(NamedTuple):

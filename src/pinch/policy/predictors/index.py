@@ -1,35 +1,26 @@
-"""Queues reads for `pinch.policy.inference`, and turns its forecasts into plans."""
+"""Queues reads for the prediction process, and turns its forecasts into plans."""
 
 import functools
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Callable, Iterator
 
 from pinch.model.access import Access, Extent
 from pinch.model.digest import CHUNK_BYTES, count_blocks
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, File
 from pinch.policy.inference import source
-from pinch.policy.inference.protocol import (
-    HDF5_SUFFIXES,
-    INDEX_SUFFIXES,
-    PATH_ENCODING,
-    ZARR_SUFFIXES,
-    Forecast,
-)
+from pinch.policy.inference.protocol import PATH_ENCODING, Forecast
 from pinch.policy.predictors.arbiter import Arbiter
 from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
 from pinch.policy.predictors.history import History
-from pinch.policy.predictors.lru import touch_entry
-from pinch.policy.predictors.paths import get_target_key
 from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.scheduler.waste import SourceStatistics
 
 MAX_QUEUED_READ_COUNT = 1024
-MAX_INDEX_FILE_COUNT = 32
 MAX_PLAN_COUNT = 8
 MAX_INITIAL_BLOCKS = 256
-DIVERGENCE_JUMP_COUNT = 1.5  # Above this many recent unexplained jumps, a replay plan is not enough.
-MISS_JUMP_WEIGHT = 0.34  # Without an index file, three misses start the search in the analysis's memory.
+MIN_JUMP_COUNT = 2  # Of recent missed jumps, for the reads to be sent.
+DIVERGENCE_JUMP_COUNT = 4  # The same, while a trace is replayed.
 MIN_SCAN_BYTES = 8 * CHUNK_BYTES  # Beside reading this much, the miss at the file's start costs little.
 MAX_MISS_AGE = 128  # In accesses. Later reads are sent only if a forecast has named them.
 JUMP_DECAY = 0.99  # For each read that a replay plan explains.
@@ -47,18 +38,14 @@ class IndexPredictor:
     def __init__(self, history: History, scheduler: Scheduler, arbiter: Arbiter) -> None:
         # Called when there are reads to take, with whether one of them was not predicted.
         self.on_reads: Callable[[bool], None] = lambda is_urgent: None
-        # Called when an index has been read, but nothing yet that it could explain.
-        self.on_index: Callable[[], None] = lambda: None
+        # Called at a miss that may be the first of a loop.
+        self.on_first_jump: Callable[[], None] = lambda: None
         self._history = history
         self._scheduler = scheduler
         self._arbiter = arbiter
         self._file = File(-1, b"", Entry(0, 0, 0))  # The last that was read.
         self._path = ""
         self._queue: deque[source.Read] = deque(maxlen=MAX_QUEUED_READ_COUNT)
-        self._index_reads: OrderedDict[str, source.Read] = OrderedDict()  # They outlast a full queue.
-        self._has_index = False
-        self._has_zarr_metadata = False
-        self._zarr_target_key: bytes | None = None  # Of the first array whose chunks were read.
         self._is_useful = False
         self._jump_count = 0.0
         self._plans: dict[int, Plan] = {}
@@ -79,7 +66,7 @@ class IndexPredictor:
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
         scheduler = self._scheduler
-        is_missed = read.is_costly or read.is_on_disk
+        is_missed = read.is_absent or read.is_on_disk or (read.is_costly and not own_plans)
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
         self._queue_read(access, is_predicted, is_missed)
         is_jump = self._history.run.access_count == 1
@@ -88,23 +75,18 @@ class IndexPredictor:
         for plan in own_plans:
             self._limit_credit(plan)
         is_scan_start = not access.offset and access.file.entry.size >= MIN_SCAN_BYTES
-        if not self._is_useful and is_jump and (self._has_index or (is_missed and not is_scan_start)):
-            # Zarr's chunks and an HDF5 file's header start at offset 0.
-            path = self._path
-            is_seek = access.offset > 0 or path[-1].isdigit() or path.endswith(HDF5_SUFFIXES)
-            self._jump_count += 1 if is_seek and self._has_index else MISS_JUMP_WEIGHT
+        if not self._is_useful and is_jump and is_missed and not is_scan_start:
+            self._jump_count += 1
             is_replaying = any(
-                plan.is_trusted and plan.prediction.priority < Priority.READ for plan in self._scheduler.plans
+                plan.is_trusted and plan.prediction.priority < Priority.READ for plan in scheduler.plans
             )
-            self._is_useful = self._jump_count >= (DIVERGENCE_JUMP_COUNT if is_replaying else 1)
+            self._is_useful = round(self._jump_count) >= (
+                DIVERGENCE_JUMP_COUNT if is_replaying else MIN_JUMP_COUNT
+            )
             if not is_replaying:
-                self.on_index()
-        if self._is_useful and (
-            self._has_index or own_plans or scheduler.access_index - self._miss_index < MAX_MISS_AGE
-        ):
-            # The start of another file may be the next subject's, whose forecast is needed at once.
-            is_index = not access.offset and self._path in self._index_reads
-            self.on_reads(is_missed or (self._has_index and (is_index or not own_plans)))
+                self.on_first_jump()
+        if self._is_useful and (own_plans or scheduler.access_index - self._miss_index < MAX_MISS_AGE):
+            self.on_reads(is_missed)
 
     def observe_repeat(self, access: Access) -> None:
         """See a read that touches no new block."""
@@ -136,10 +118,7 @@ class IndexPredictor:
 
     def take_reads(self) -> list[source.Read]:
         reads = list(self._queue)
-        if len(reads) == MAX_QUEUED_READ_COUNT:
-            reads[:0] = self._index_reads.values()
         self._queue.clear()
-        self._index_reads.clear()
         return reads
 
     def apply_forecast(self, forecast: Forecast) -> None:
@@ -149,6 +128,7 @@ class IndexPredictor:
         }
         if (plan := self._plans.get(forecast.forecast_id)) in self._pending_extents:
             self._pending_extents[plan] += forecast.extents
+            plan.prediction.stream = forecast.stream
             plan.prediction.min_reorder_count = max(plan.prediction.min_reorder_count, forecast.reorder_count)
             return
         if not forecast.extents:
@@ -180,6 +160,7 @@ class IndexPredictor:
             self._resolve_extents(pending, is_open=source == "lookahead"),
             min(blocks, MAX_INITIAL_BLOCKS * (1 + (source == "lookahead"))),
             is_exhaustive=True,
+            stream=forecast.stream,
             is_confident=True,  # Being replaced early says nothing against a forecast.
             min_reorder_count=forecast.reorder_count,
             waste_penalty=CREDIT_PER_USED_BLOCK * forecast.used_share**2 / discount,
@@ -200,10 +181,6 @@ class IndexPredictor:
     def _queue_read(self, access: Access, is_predicted: bool | None, is_missed: bool = False) -> None:
         if access.file is not self._file:
             self._file, self._path = access.file, access.file.path.decode(PATH_ENCODING)
-            self._has_index = self._has_index or self._detect_index(access.file)
-        # Only a shard is read in parts, and it starts or ends with an index of its chunks.
-        if self._zarr_target_key and is_predicted is False and is_missed:
-            self._has_index |= access.offset > 0 and self._history.run.access_count == 1
         size = access.file.entry.size
         read = source.Read(
             self._path,
@@ -217,18 +194,6 @@ class IndexPredictor:
             access.is_inferred,
         )
         self._queue.append(read)
-        if access.offset == 0 and self._path.lower().endswith(INDEX_SUFFIXES):
-            touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
-
-    def _detect_index(self, file: File) -> bool:
-        """Return whether an index may have been read. A Zarr array is an index only for another target."""
-        name = self._path.lower()
-        if name.endswith(ZARR_SUFFIXES):
-            self._has_zarr_metadata = True
-            return False
-        if self._has_zarr_metadata and self._zarr_target_key is None and name[-1].isdigit():
-            self._zarr_target_key = get_target_key(file.path)
-        return name.endswith(INDEX_SUFFIXES) or self._zarr_target_key not in (None, get_target_key(file.path))
 
     def _limit_credit(self, plan: Plan) -> None:
         """Bound what is wasted if the analysis stops before the index ends."""

@@ -29,7 +29,6 @@ from pinch.model.protocol import TraceSummary
 from pinch.policy.inference import source
 from pinch.policy.inference.protocol import (
     FRAME_HEADER,
-    INDEX_SUFFIXES,
     MAX_MESSAGE_BYTES,
     MAX_READ_BYTES,
     OWNER_DESCRIPTOR,
@@ -39,7 +38,6 @@ from pinch.policy.inference.protocol import (
     Forecast,
 )
 from pinch.policy.predictors.base import Priority
-from pinch.policy.predictors.index import MAX_INDEX_FILE_COUNT
 from pinch.policy.scheduler.memory_pressure import PREDICTION_PROCESS_BYTES
 from pinch.policy.scheduler.plan import Plan, Prediction
 from pinch.worker.agent.lookahead_access import LookaheadAccess
@@ -139,13 +137,12 @@ class InferenceHost:
         self._process_count = 0
         self._ended_cpu_seconds = 0.0
         self._is_starting = False
-        self._index_reads: dict[str, source.Read] = {}  # What a later process must learn again.
         self._plans: list[Plan] = []
 
     def attach(self, traces: list[TraceSummary]) -> None:
         """Unless one of `traces` is of the run's command, start the process with the analysis."""
         self._memory.shortage_callbacks.append(self._kill_process)
-        self._predictor.on_index = self._start_early
+        self._predictor.on_first_jump = self._start_early
         self._predictor.on_reads = self._announce_reads
         self._session.predictors.table.read_cached = self._read_cached
         settings = self._services.settings
@@ -187,7 +184,7 @@ class InferenceHost:
         return b"".join(pieces)
 
     def _start_early(self) -> None:
-        """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""
+        """Overlap the process's start with the first misses. It ends unless more follow soon."""
         if self._task is None:
             self._last_read_time = time.monotonic()
             self._task = self._services.start_prediction_task(self._run_processes())
@@ -280,17 +277,11 @@ class InferenceHost:
 
     async def _send_reads(self, connection: socket.socket) -> None:
         reader, writer = await asyncio.open_unix_connection(sock=connection)
-        earlier_reads = [read._replace(is_missed=False) for read in self._index_reads.values()]
         with contextlib.closing(writer), contextlib.suppress(ConnectionError):
             while await reader.read(1):
                 await self._has_reads.wait()
                 self._clear_announcement()
-                reads, earlier_reads = earlier_reads + self._predictor.take_reads(), []
-                for read in reads:
-                    if not read.offset and read.path.lower().endswith(INDEX_SUFFIXES):
-                        self._index_reads[read.path] = read
-                while len(self._index_reads) > MAX_INDEX_FILE_COUNT:
-                    del self._index_reads[next(iter(self._index_reads))]
+                reads = self._predictor.take_reads()
                 misses = self._access.list_misses({read.stream for read in reads if read.is_missed})
                 miss_seconds = self._services.scheduler.link.round_trip_seconds
                 await send_frame(writer, [miss_seconds, reads, misses], None)

@@ -54,11 +54,18 @@ def get_typical_jump(starts: Array) -> float:
     return 1 + get_quantile(np.abs(np.diff(starts))) if len(starts) > 1 else 1
 
 
+def score_sequence(sequence: Sequence, pattern: Pattern) -> tuple[float, Pairs]:
+    indexes = sequence.clip_indexes(-NEIGHBOR_COUNT, 2 * NEIGHBOR_COUNT)
+    return pattern.score_values(sequence.read_values(indexes), indexes.start)
+
+
 def match_pattern(batch: Batch, space: Space, pattern: Pattern) -> Iterator[Candidate]:
     for index, is_reversed in pattern.find_seeds(batch.values, batch.ratios):
         sequence = batch.get_sequence(index, is_reversed).remove_indirection(len(pattern.starts))
-        indexes = sequence.clip_indexes(-NEIGHBOR_COUNT, 2 * NEIGHBOR_COUNT)
-        bits, pairs = pattern.score_values(sequence.read_values(indexes), indexes.start)
+        bits, pairs = score_sequence(sequence, pattern)
+        if not pairs and sequence.bounds != UNBOUNDED:  # The loop may remove its values, as from a queue.
+            sequence = batch.copy_sequence(index, is_reversed)
+            bits, pairs = score_sequence(sequence, pattern)
         if bits >= get_required_bits(sequence) + pattern.penalty_bits:
             yield Candidate(bits, Column(sequence, AxisMap(space, pattern.axis)), pairs, pattern.step_bits)
 

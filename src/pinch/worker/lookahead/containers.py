@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from pinch.policy.inference.columns import Array, Column, slice_rows
+from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, find_pointers
 from pinch.worker.lookahead.objects import (
     INTERNED,
@@ -156,12 +156,8 @@ def iterate_selections(mask: Sequence) -> Iterator[Sequence]:
     flags = mask.read_items(mask.bounds[:MAX_MASK_LENGTH])
     for indexes in map(np.flatnonzero, (flags, ~flags)):
         if MIN_LENGTH <= len(indexes) <= len(flags) * 3 // 4:
-            column = Column(
-                "", "", len(indexes), True, functools.partial(slice_rows, indexes.astype(np.int32))
-            )
-            yield Sequence.from_column(mask.memory, column, mask.owner_address)._replace(
-                encoding=Encoding("i4")
-            )
+            sequence = Sequence.from_array(mask.memory, indexes.astype(np.int32), mask.owner_address)
+            yield sequence._replace(encoding=Encoding("i4"))
 
 
 def has_positions(sequence: Sequence) -> bool:

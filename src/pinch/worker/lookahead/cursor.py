@@ -225,6 +225,12 @@ class Cursor:
             self._is_outdated, self._next_fit_count = True, 0
         return True
 
+    def is_interleaved(self, other: "Cursor") -> bool:
+        """Whether it has followed the reader of `other`, a new cursor, between the steps of that one."""
+        _, number = self._positions.get(other.last_step.stream, (0, -1))
+        numbers = [step.number for _, step in other.pairs[-SECTION_STEP_COUNT // 2 :]]
+        return self.is_useful and number > numbers[0] and number not in numbers
+
     def yield_streams(self, other: "Cursor") -> bool:
         """Give up the streams that `other` follows. Return whether any remain."""
         positions = {
@@ -410,8 +416,8 @@ class Cursor:
         small_extents: set[Extent] = set()  # A library keeps the nodes of its chunk index.
         ends: list[int] = []
         if isinstance(space, JoinedSpace) and self.file_keys:
-            paths = (self.file_keys.get_path(indexes[rank]) for rank in ranks for _ in offsets)
-            groups: Iterable[list[Extent]] = map(space.map_member_box, paths, boxes)
+            paths = [self.file_keys.get_path(indexes[rank]) for rank in ranks[:count] for _ in offsets]
+            groups: Iterable[list[Extent]] = space.map_member_boxes(paths, boxes)
         else:
             groups = space.map_boxes(boxes) if boxes else ()
         for box_count, box_extents in enumerate(groups, 1):

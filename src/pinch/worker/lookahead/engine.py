@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import posixpath
 import sys
 import time
 from collections import OrderedDict, deque
@@ -15,7 +16,7 @@ from pinch.policy.inference.targets import Location, Target
 from pinch.worker.lookahead.candidates import Candidate
 from pinch.worker.lookahead.containers import MIN_LENGTH
 from pinch.worker.lookahead.cursor import Cursor
-from pinch.worker.lookahead.files import PageSource
+from pinch.worker.lookahead.files import FileSpace, PageSource
 from pinch.worker.lookahead.forecast_filter import ForecastFilter
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
 from pinch.worker.lookahead.members import find_member_index
@@ -32,14 +33,18 @@ from pinch.worker.lookahead.refinement import (
 from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
 from pinch.worker.lookahead.sequences import Batch
-from pinch.worker.lookahead.spaces import Space, get_joined_key
-from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, StepHistory, Visit
+from pinch.worker.lookahead.spaces import JoinedSpace, Space, get_joined_key
+from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, Step, StepHistory, Visit
 from pinch.worker.lookahead.tracks import Track
 
 MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
 MIN_CONFIRMED_COUNT = 8
 MEMBER_STEP_COUNT = 3
+
+
+def get_suffix(step: Step) -> str:
+    return posixpath.splitext(step.path)[1]
 
 
 class SpaceTracks:
@@ -94,7 +99,7 @@ class Lookahead:
         self._processes = processes
         self._locator = Locator(pages, processes.get_pid)
         self._spaces: OrderedDict[Hashable, SpaceTracks] = OrderedDict()
-        self._search = Search(self._needs_names, list_file_columns)
+        self._search = Search(self._list_suffixes, list_file_columns)
         self._changed_tracks: dict[Track, None] = {}  # Their cursors may have a forecast.
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
@@ -135,7 +140,10 @@ class Lookahead:
 
     def _add_visits(self, visits: Iterable[tuple[Space, Visit]]) -> None:
         explained_numbers: dict[int, int] = {}  # Of the last read in each stream.
+        joined_miss_number = -1
         for space, visit in visits:
+            if isinstance(space, JoinedSpace) and visit.is_missed and visit.box[0][0]:
+                joined_miss_number = visit.read_number
             space_tracks = self._get_space_tracks(space)
             old_misses = [track.miss for track in space_tracks.tracks.values()]
             with self._guard_space(space):
@@ -143,7 +151,9 @@ class Lookahead:
             for track in space_tracks.tracks.values():
                 if track.cursors:
                     self._changed_tracks[track] = None
-                    if (step := track.history.get_last_step(visit)).is_explained:
+                    # A list of files does not explain a miss at a position within one of them.
+                    is_positioned = visit.read_number == joined_miss_number and isinstance(space, FileSpace)
+                    if (step := track.history.get_last_step(visit)).is_explained and not is_positioned:
                         explained_numbers[step.stream] = explained_numbers[visit.stream] = visit.read_number
                 if track.needs_cursor and track.miss not in old_misses:
                     self._missed_tracks.pop(track, None)
@@ -211,8 +221,8 @@ class Lookahead:
         tracks = [track for track in tracks if track.is_restarting_records] or tracks
         return [track for track in reversed(tracks) if track.can_search][:MAX_SEARCHED_TRACK_COUNT]
 
-    def _needs_names(self) -> bool:
-        return any(track.needs_names for track in self._missed_tracks)
+    def _list_suffixes(self) -> set[str]:
+        return {get_suffix(track.history.steps[-1]) for track in self._missed_tracks if track.needs_names}
 
     def _check_misses(self) -> None:
         tracks = [track for track in self._unchecked_tracks if track.needs_cursor]
@@ -328,7 +338,11 @@ class Lookahead:
         add_siblings(cursor)
         # A further column is as long as the sequence, and a table as its largest value.
         min_length = min(len(sequence.bounds), cursor.read_keys().max() if needs_table(cursor) else math.inf)
-        containers = iterate_all_containers(sequence.memory, int(max(MIN_LENGTH, min_length)))
+        containers = iterate_all_containers(
+            sequence.memory,
+            int(max(MIN_LENGTH, min_length)),
+            {get_suffix(cursor.last_step)} if cursor.needs_file_keys else set(),
+        )
         for source in itertools.chain(self._search.list_file_sequences(sequence.memory), containers):
             newest = track.newest_cursor
             if not (newest and (source is None or needs_refinement(newest))):

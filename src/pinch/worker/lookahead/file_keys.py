@@ -4,6 +4,7 @@ import functools
 import itertools
 from collections.abc import Hashable, Iterable
 
+from pinch.worker.lookahead.files import NameRule, find_name_rule, list_cores
 from pinch.worker.lookahead.matching import Pairs
 from pinch.worker.lookahead.memory import WORD_BYTES
 from pinch.worker.lookahead.objects import MAX_BLOCK_BYTES, Field, load_field
@@ -13,6 +14,7 @@ GROUP_LENGTH = 64  # Keys are read this many at a time.
 CACHED_GROUP_COUNT = 64
 MAX_KEY_COUNT = 4096
 MIN_PAIR_COUNT = 5
+MIN_RULE_PATH_COUNT = 3
 
 
 class FileKeys:
@@ -22,6 +24,7 @@ class FileKeys:
         """With a `field`, the key is the address of that part of each record, and otherwise the value."""
         self.layout = sequence.value_encoding, field
         self.paths: dict[Hashable, str] = {}  # By key.
+        self.rule: NameRule | None = None
         self._get_group = functools.lru_cache(CACHED_GROUP_COUNT)(
             functools.partial(read_key_group, sequence, field)
         )
@@ -30,7 +33,17 @@ class FileKeys:
         return self._get_group(index // GROUP_LENGTH).get(index)
 
     def get_path(self, index: int) -> str | None:
-        return self.paths.get(self.get_key(index))
+        key = self.get_key(index)
+        return self.paths.get(key) or (
+            self.rule.create_path(key) if self.rule and isinstance(key, str) and key else None
+        )
+
+    def fit_rule(self) -> bool:
+        """Return whether the keys are names from which the paths follow, so that no file need miss first."""
+        texts, paths = [key for key in self.paths if isinstance(key, str)], list(self.paths.values())
+        cores = list_cores(paths) if len(texts) == len(paths) >= MIN_RULE_PATH_COUNT else []
+        self.rule = next(filter(None, (find_name_rule(texts, paths, parts[0]) for parts in cores)), None)
+        return self.rule is not None
 
     def add_path(self, index: int, path: str) -> bool:
         """Return whether `path` agrees with the earlier steps that had the same key."""
@@ -64,7 +77,7 @@ def find_file_keys(
     for candidate in itertools.chain(map(FileKeys, siblings), fields):
         candidates.append(candidate)
         if previous and candidate.layout == previous.layout:
-            candidate.paths = previous.paths.copy()
+            candidate.paths, candidate.rule = previous.paths.copy(), previous.rule
             if all(candidate.get_path(index) == step.path for index, step in pairs[-MIN_PAIR_COUNT:]):
                 return candidate
     # The earliest steps may have matched by chance.
@@ -78,8 +91,10 @@ def choose_file_keys(candidates: list[FileKeys], sequence: Sequence, pairs: Pair
     indexes = sequence.clip_indexes(pairs[0][0], pairs[0][0] + GROUP_LENGTH)
     best, best_count = None, len(indexes)  # A field without a repeated value predicts no file.
     for candidate in candidates if path_count > 1 else ():
-        candidate.paths.clear()
+        candidate.paths, candidate.rule = {}, None
         if all(candidate.add_path(index, step.path) for index, step in pairs):
+            if candidate.fit_rule():
+                return candidate
             key_count = len(set(map(candidate.get_key, indexes)))
             if len(candidate.paths) == path_count and key_count < best_count:
                 best, best_count = candidate, key_count

@@ -36,7 +36,7 @@ class ForecastFilter:
         if len(self._streams) >= MAX_STREAM_COUNT:
             self._streams.clear()
         followed = self._streams.setdefault(stream, FollowedStream())
-        followed.tracks = {other: item for other, item in followed.tracks.items() if item is not track}
+        followed.tracks = {other: item for other, item in followed.tracks.items() if other in item.cursors}
         followed.tracks[cursor] = track
 
     def filter_reads(self, reads: list[Read], changed_tracks: dict[Track, None]) -> list[Read]:

@@ -148,7 +148,7 @@ class Locator:
             misses = (other for _, other in kind.visits if other.is_missed)
             if not (visit.is_missed and are_interleaved(misses)):
                 return
-            kind.joined, visits = JoinedSpace(member), list(kind.visits)
+            kind.joined, visits = JoinedSpace(member, self._get_finder().find_files), list(kind.visits)
         for other_member, other in visits:
             kind.joined.add_member(other.path, other_member)
             yield kind.joined, other

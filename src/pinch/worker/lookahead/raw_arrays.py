@@ -1,10 +1,11 @@
 """Finds runs of plausible positions in memory of unknown structure, as any language stores its arrays."""
 
+import re
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from pinch.policy.inference.columns import Array
+from pinch.policy.inference.columns import MAX_LABEL_BYTES, Array
 from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.objects import MAX_INTEGER
 from pinch.worker.lookahead.sequences import Encoding, Run, Sequence
@@ -18,6 +19,8 @@ VALUE_RANGES = {
     "f4": (MIN_POSITION, 1e9),
 }
 MIN_RUN_LENGTH = 8  # Twice as many for a column, since the fields of consecutive objects form short ones.
+MAX_PACKED_BYTES = 2 << 20
+PRINTABLE = re.compile(rb"[ -~]+")
 POOL_BYTES, BLOCK_ALIGNMENT = 16 << 10, 16
 POOL_SIZE_INDEX, POOL_MAX_OFFSET = 9, 11  # The 32-bit fields szidx and maxnextoffset of pool_header.
 
@@ -33,6 +36,29 @@ def is_object_arena(content: Array, address: int) -> bool:
     fields, step = content[-address % POOL_BYTES :].view(np.uint32), POOL_BYTES // 4
     block_sizes = BLOCK_ALIGNMENT * (fields[POOL_SIZE_INDEX::step] + 1)
     return bool(len(block_sizes) and (fields[POOL_MAX_OFFSET::step] + block_sizes == POOL_BYTES).all())
+
+
+def match_text(content: bytes, start: int = 0) -> bytes:
+    match = PRINTABLE.match(content, start)
+    return match[0] if match else b""
+
+
+def iterate_packed_names(memory: ProcessMemory, segment: range, suffixes: set[str]) -> Iterator[Sequence]:
+    """Arrow, and so pandas, stores a column of strings without separators. A path ends with its suffix."""
+    content = memory.read_bytes(segment.start, len(segment)).tobytes() if suffixes else b""
+    for suffix in (text.encode("latin-1") for text in suffixes if text):
+        start = 0
+        while (start := content.find(suffix, start)) >= 0:
+            text = match_text(content, start)
+            head = match_text(content[max(start - MAX_LABEL_BYTES, 0) : start][::-1])[::-1]
+            start += max(len(text), 1)
+            if text.count(suffix) < MIN_RUN_LENGTH:
+                continue
+            if start == len(content):  # It continues in the next segments.
+                rest = memory.read_bytes(segment.stop, MAX_PACKED_BYTES).tobytes()
+                text += match_text(rest)
+            names = [(name + suffix)[-MAX_LABEL_BYTES:] for name in (head + text).split(suffix)[:-1]]
+            yield Sequence.from_array(memory, np.array(names, "S"))
 
 
 def iterate_raw_runs(

@@ -20,7 +20,7 @@ from pinch.worker.lookahead.containers import (
 )
 from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.objects import Kind, get_object_type
-from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_raw_runs
+from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_packed_names, iterate_raw_runs
 from pinch.worker.lookahead.search_budget import PassKind
 from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_segments
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Run, Sequence, create_batches
@@ -41,13 +41,13 @@ Pass = Iterator[Batch | None]
 
 class Search:
     def __init__(
-        self, needs_names: Callable[[], bool], list_file_columns: Callable[[], Iterable[Column]]
+        self, list_suffixes: Callable[[], set[str]], list_file_columns: Callable[[], Iterable[Column]]
     ) -> None:
         """`list_file_columns` returns the columns of the files that the analysis has read, newest first."""
         self._list_file_columns = list_file_columns
         # The starts of the containers of the last two passes. A later step may identify one of them.
         self.retained_batches = [Batch(), Batch()]
-        self._needs_names = needs_names
+        self._list_suffixes = list_suffixes  # Of the names that are sought, if any are.
         # The last sequence found in each segment. Allocators reuse addresses, so the next is often there too.
         self._recent: OrderedDict[tuple[int, int], Sequence] = OrderedDict()
 
@@ -79,8 +79,8 @@ class Search:
 
     def list_file_sequences(self, memory: ProcessMemory) -> list[Sequence]:
         """A loop may read its values from a file as it goes, or through a mapping."""
-        columns = [column for column in self._list_file_columns() if column.is_numeric]
-        return [Sequence.from_column(memory, column) for column in columns[:MAX_FILE_COLUMN_COUNT]]
+        sequences = (Sequence.from_column(memory, column) for column in self._list_file_columns())
+        return list(itertools.islice(filter(self._is_needed, sequences), MAX_FILE_COLUMN_COUNT))
 
     def _search_containers(self, memories: list[ProcessMemory]) -> Pass:
         """The starts of containers, directly and as indexes of each other, and of the columns of files."""
@@ -90,13 +90,14 @@ class Search:
             containers: list[Sequence] = []
             for segment in (yield from list_segments(memory)).likely:
                 found = list(filter(self._is_needed, iterate_containers(memory, segment)))
+                found += iterate_packed_names(memory, segment, self._list_suffixes())
                 containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
                 del containers[MAX_CONTAINER_COUNT:]
                 yield from self._retain_heads(found, HEAD_LENGTH)
                 yield None
-            yield from self._retain_heads(pair_containers(containers), INDIRECT_HEAD_LENGTH)
-        for memory in memories[-1:]:
-            yield from self._retain_heads(self.list_file_sequences(memory), INDIRECT_HEAD_LENGTH)
+            columns = self.list_file_sequences(memory) if memory is memories[-1] else []
+            yield from self._retain_heads(pair_containers(containers, columns), INDIRECT_HEAD_LENGTH)
+            yield from self._retain_heads(columns, INDIRECT_HEAD_LENGTH)
         self.retained_batches[1] = Batch()
 
     def start_pass(self, kind: PassKind, memories: list[ProcessMemory]) -> Pass:
@@ -128,7 +129,7 @@ class Search:
             yield batch
 
     def _is_needed(self, sequence: Sequence) -> bool:
-        return sequence.encoding.content is not Content.NAME or self._needs_names()
+        return sequence.encoding.content is not Content.NAME or bool(self._list_suffixes())
 
 
 def iterate_heads(sequences: Iterable[Sequence], length: int) -> Iterator[Run]:
@@ -168,10 +169,10 @@ def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Itera
         yield None
 
 
-def pair_containers(containers: list[Sequence]) -> list[Sequence]:
+def pair_containers(containers: list[Sequence], file_columns: list[Sequence]) -> list[Sequence]:
     """Return sequences of unordered indexes, each with a table that its largest index nearly spans."""
     scored = []
-    tables = sorted(containers, key=lambda table: len(table.bounds))
+    tables = sorted(containers + file_columns, key=lambda table: len(table.bounds))
     lengths = [len(table.bounds) for table in tables]
     for sequence in containers:
         dtype, content, _ = sequence.encoding
@@ -190,10 +191,20 @@ def pair_containers(containers: list[Sequence]) -> list[Sequence]:
         ]:
             scored += [(largest / len(table.bounds) * weight, sequence, table)] * (table is not sequence)
     scored.sort(key=lambda item: -item[0])
-    return [sequence._replace(table=table) for _, sequence, table in scored[:MAX_PAIR_COUNT]]
+    pairs = [sequence._replace(table=table) for _, sequence, table in scored[:MAX_PAIR_COUNT]]
+    # The table may hold indexes too, as does a subset of a dataset.
+    chains = (
+        first._replace(table=second)
+        for first, second in itertools.permutations(pairs, 2)
+        if first.table == second._replace(table=None) and second.table != first._replace(table=None)
+    )
+    return [*pairs, *itertools.islice(chains, MAX_PAIR_COUNT // 3)]
 
 
-def iterate_all_containers(memory: ProcessMemory, min_length: int) -> Iterator[Sequence | None]:
+def iterate_all_containers(
+    memory: ProcessMemory, min_length: int, suffixes: set[str]
+) -> Iterator[Sequence | None]:
     for segment in (yield from list_segments(memory)).likely:
         yield from iterate_containers(memory, segment, min_length=min_length)
+        yield from iterate_packed_names(memory, segment, suffixes)
         yield None

@@ -1,6 +1,7 @@
 """Sequences of values in a process's memory."""
 
 import contextlib
+import functools
 import itertools
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
@@ -9,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from pinch.policy.inference.columns import Array, Column
+from pinch.policy.inference.columns import MAX_LABEL_BYTES, Array, Column, slice_rows
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory
 from pinch.worker.lookahead.objects import MAX_INTEGER, Field, load_field, load_numbers, load_texts
 
@@ -69,11 +70,17 @@ class Sequence(NamedTuple):
 
     @staticmethod
     def from_column(memory: ProcessMemory, column: Column, owner_address: int = 0) -> "Sequence":
-        return Sequence(memory, 0, 1, Encoding("f8"), range(column.row_count), owner_address, column=column)
+        encoding = Encoding("f8") if column.is_numeric else Encoding(f"S{MAX_LABEL_BYTES}", Content.NAME)
+        return Sequence(memory, 0, 1, encoding, range(column.row_count), owner_address, column=column)
+
+    @staticmethod
+    def from_array(memory: ProcessMemory, values: Array, owner_address: int = 0) -> "Sequence":
+        column = Column("", "", len(values), values.dtype.kind != "S", functools.partial(slice_rows, values))
+        return Sequence.from_column(memory, column, owner_address)
 
     @property
     def value_encoding(self) -> Encoding:
-        return (self.table or self).encoding
+        return self.table.value_encoding if self.table else self.encoding
 
     def get_address(self, index: int) -> int:
         return self.address + index * self.stride
@@ -122,7 +129,7 @@ class Sequence(NamedTuple):
         if self.table is None:
             return keys
         items, is_valid = look_up_items(self.table, keys)
-        return np.where(is_valid, self.table.encoding.decode_numbers(self.memory, items), np.nan)
+        return np.where(is_valid, self.value_encoding.decode_numbers(self.memory, items), np.nan)
 
     def read_texts(self, indexes: range) -> list[str]:
         return self.value_encoding.decode_texts(self.memory, self.resolve_items(indexes))
@@ -152,7 +159,11 @@ class Sequence(NamedTuple):
 def look_up_items(table: Sequence, keys: Array) -> tuple[Array, Array]:
     """Return an item for each key, and whether the key is an index of `table`."""
     is_valid = (keys >= table.bounds.start) & (keys < table.bounds.stop) & (keys == np.floor(keys))
-    return table.gather_items(np.where(is_valid, keys, table.bounds.start).astype(np.int64)), is_valid
+    items = table.gather_items(np.where(is_valid, keys, table.bounds.start).astype(np.int64))
+    if table.table is None:
+        return items, is_valid
+    items, is_index = look_up_items(table.table, table.encoding.decode_numbers(table.memory, items))
+    return items, is_valid & is_index
 
 
 class Run(NamedTuple):
@@ -215,6 +226,13 @@ class Batch:
         sequence, indexes = self._sources[rank]
         index -= self._starts[rank]
         return sequence.rebase(index if indexes is None else int(indexes[index]), is_reversed)
+
+    def copy_sequence(self, index: int, is_reversed: bool) -> Sequence:
+        """Like `get_sequence`, with the values that it had when the batch was read."""
+        rank = bisect_right(self._starts, index) - 1
+        start, stop = [*self._starts, len(self)][rank : rank + 2]
+        sequence = Sequence.from_array(self._sources[rank][0].memory, self.values[start:stop].copy())
+        return sequence.rebase(index - start, is_reversed)
 
     def find_containers(self, masks: list[Array]) -> list[Sequence]:
         """Return the arrays and lists that have a true element in each of `masks`, which cover `values`."""

@@ -4,7 +4,7 @@ import itertools
 import math
 import mmap
 from collections import OrderedDict
-from collections.abc import Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterator, Sequence
 
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
 from pinch.policy.inference.targets import GridTarget, LinearTarget
@@ -87,7 +87,9 @@ class CellSpace(Space):
 class JoinedSpace(Space):
     """Positions within any of several arrays of one kind. Another field of a record selects the array."""
 
-    def __init__(self, model: Space) -> None:
+    def __init__(self, model: Space, find_files: Callable[[list[str]], Sequence[object]]) -> None:
+        """`find_files` returns None for each path that the version lacks."""
+        self._find_files = find_files
         super().__init__(get_joined_key(model.kind), get_joined_key(model.kind), model.sizes)
         self.is_bytes, self.merges_threads = model.is_bytes, model.merges_threads
         self.tolerance, self.miss_cost = model.tolerance, model.miss_cost
@@ -101,11 +103,25 @@ class JoinedSpace(Space):
     def list_scales(self, axis: int) -> list[float]:
         return next(reversed(self._members.values())).list_scales(axis)
 
-    def map_member_box(self, path: str | None, box: Box) -> list[Extent]:
-        if path is None or (member := self._members.get(path)) is None:
-            return []
-        box = tuple((start, min(stop, size)) for (start, stop), size in zip(box, member.sizes, strict=True))
-        return next(member.map_boxes([box]), []) if all(start < stop for start, stop in box) else []
+    def map_member_boxes(self, paths: list[str | None], boxes: list[Box]) -> Iterator[list[Extent]]:
+        """A plain file that has not been read is taken to have the header and the layout of the last one."""
+        model_path, model = next(reversed(self._members.items()))
+        is_plain = model.is_bytes and model.key == (model_path, "")
+        new_paths = [path for path in dict.fromkeys(paths) if path and path not in self._members and is_plain]
+        files = dict(zip(new_paths, self._find_files(new_paths), strict=True)) if new_paths else {}
+        for path, box in zip(paths, boxes, strict=True):
+            if path and files.get(path):
+                _, origin, _ = next(model.map_boxes([((0, 1),)]))[0]
+                yield [(path, 0, origin)] * (origin > 0) + [(path, origin + box[0][0], get_volume(box))]
+            elif path and (member := self._members.get(path)):
+                sides = tuple(
+                    (start, min(stop, size)) for (start, stop), size in zip(box, member.sizes, strict=True)
+                )
+                yield (
+                    next(member.map_boxes([sides]), []) if all(start < stop for start, stop in sides) else []
+                )
+            else:
+                yield []
 
 
 def get_joined_key(kind: Hashable) -> Hashable:

@@ -30,6 +30,8 @@ MAX_MISS_AGE = 48  # In steps. After that, other predictors are doing well witho
 RECORD_STEP_COUNT = FIRST_REFINEMENT_INTERVAL = 8
 LEAD_STEP_COUNT = 48  # How far before the end of an inner sequence the next one is forecast.
 EARLY_STEP_COUNTS = range(2, 12)  # Enough to suspect a loop, but maybe too few for a pattern.
+LANE_COUNTS = (2, 3)
+MIN_LANE_STEP_COUNT, LANE_STEP_COUNT = 5, 8
 MIN_FOUND_COUNT = 3  # Restarts before an outer loop is sought.
 MAX_PENDING_COUNT = 3  # Besides one for each reader.
 
@@ -212,7 +214,8 @@ class Track:
     def _take_streams(self, cursor: Cursor) -> None:
         for other in self.cursors.copy():
             if other is not cursor and (
-                len(self.cursors) >= MAX_CURSOR_COUNT or not (other.is_pending or other.yield_streams(cursor))
+                len(self.cursors) >= MAX_CURSOR_COUNT
+                or not (other.is_pending or other.is_interleaved(cursor) or other.yield_streams(cursor))
             ):
                 self._retire_cursor(other)
 
@@ -275,7 +278,15 @@ class Track:
     def _get_patterns(self) -> list[Pattern]:
         if self._patterns is None:
             space, self._patterns = self.history.space, []
-            for steps in self._list_orders():
+            orders = self._list_orders()
+            # An iteration may read for several sequences in turn, as for pairs or triplets.
+            orders += [
+                steps[::-count][:LANE_STEP_COUNT][::-1]
+                for steps in orders[:1]
+                for count in LANE_COUNTS
+                if len(steps) >= MIN_LANE_STEP_COUNT * count
+            ]
+            for steps in orders:
                 # The first cell of a step that is still being read may be any of its cells.
                 steps = steps[:-1] if space.merges_threads else steps
                 axes = [create_patterns(space, steps, axis) for axis in range(len(space.sizes))]
