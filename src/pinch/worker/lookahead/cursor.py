@@ -230,7 +230,7 @@ class Cursor:
         """Whether it has followed the reader of `other`, a new cursor, between the steps of that one."""
         _, number = self._positions.get(other.last_step.stream, (0, -1))
         numbers = [step.number for _, step in other.pairs[-SECTION_STEP_COUNT // 2 :]]
-        return self.is_useful and number > numbers[0] and number not in numbers
+        return len(self._section) == 1 and self.is_useful and number > numbers[0] and number not in numbers
 
     def yield_streams(self, other: "Cursor") -> bool:
         """Give up the streams that `other` follows. Return whether any remain."""

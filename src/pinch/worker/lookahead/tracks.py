@@ -284,7 +284,7 @@ class Track:
                 steps[::-count][:LANE_STEP_COUNT][::-1]
                 for steps in orders[:1]
                 for count in LANE_COUNTS
-                if len(steps) >= MIN_LANE_STEP_COUNT * count
+                if len(steps) >= MIN_LANE_STEP_COUNT * count and len(space.sizes) == 1
             ]
             for steps in orders:
                 # The first cell of a step that is still being read may be any of its cells.
