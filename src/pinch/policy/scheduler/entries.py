@@ -57,7 +57,7 @@ class EntrySequence:
         self._ranges = array("q")  # The three fields of each extent that was read from `extents`.
         self._range_positions = array("q")  # The value of `end` before each.
         self._recent_count = recent_count
-        self._reach = 0  # The farthest position that was pinned or read.
+        self.reach = 0  # The farthest position that was pinned or read.
 
     @property
     def object_count(self) -> int:
@@ -164,7 +164,7 @@ class EntrySequence:
         entry.pinned |= mask
         self.pinned_count += mask.bit_count()
         self.frontier = entry.origin + mask.bit_length()
-        self._reach = max(self._reach, self.frontier)
+        self.reach = max(self.reach, self.frontier)
 
     def iterate_pinned_blocks(self) -> Iterator[Blocks]:
         window = self._entries[self._head_index : self._frontier_index + 1]
@@ -190,10 +190,10 @@ class EntrySequence:
             for entry in self.chunk_entries.get(chunk_id, ()):
                 if common := entry.pending & mask:
                     position = entry.origin + (common & -common).bit_length() - 1
-                    if position >= self._reach + slack:
+                    if position >= self.reach + slack:
                         break
-                    if (last_position := entry.origin + common.bit_length() - 1) > self._reach:
-                        self._reach = last_position
+                    if (last_position := entry.origin + common.bit_length() - 1) > self.reach:
+                        self.reach = last_position
                     if position < first_position:
                         first_position = position
                     matches.append((entry, common))

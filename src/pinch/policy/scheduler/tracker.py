@@ -190,18 +190,21 @@ class PlanTracker:
         """Buffer the plan's next entries, and return whether it has enough."""
         if plan.is_exhausted:
             return True
-        length = min(int(plan.credit), self.cache.slot_count) + 3 * MATCH_SLACK_BLOCKS
+        # The prefetcher adds the entries that the window needs. The others serve matches and manifest pages.
+        length = (
+            max(plan.reach - plan.head, 0) + MATCH_SLACK_BLOCKS + min(plan.head // 4, 2 * MATCH_SLACK_BLOCKS)
+        )
         if not (plan.credit or plan.confirmed_count):
             length = UNPROVEN_PLAN_BLOCKS  # Entries can cost manifest pages.
-        elif plan.prediction.is_exhaustive:
-            if plan.object_count * self._exhaustive_count < self._max_object_count:
-                # A plan that continues another may be replaced as soon, so its own progress pays for it.
-                multiple = ENTRIES_PER_CONFIRMED_BLOCK // max(len(self._guides), 1)
-                paid_count = min(multiple * plan.confirmed_count, self.cache.capacity + multiple * plan.head)
-                # Reuse beyond 8 times the capacity saves too little to plan for.
-                length = max(length, min(paid_count, 8 * self.cache.capacity))
-        elif len(self.plans) > MAX_PLAN_COUNT:
-            length = min(length, max(plan.frontier - plan.head, 0) + MATCH_SLACK_BLOCKS)
+        elif (
+            plan.prediction.is_exhaustive
+            and plan.object_count * self._exhaustive_count < self._max_object_count
+        ):
+            # A plan that continues another may be replaced as soon, so its own progress pays for it.
+            multiple = ENTRIES_PER_CONFIRMED_BLOCK // max(len(self._guides), 1)
+            paid_count = min(multiple * plan.confirmed_count, self.cache.capacity + multiple * plan.head)
+            # Reuse beyond 8 times the capacity saves too little to plan for.
+            length = max(length, min(paid_count, 8 * self.cache.capacity))
         # Most plans end after few matches, so a young one buffers only its window and a few entries more.
         entry_count = plan.prediction.min_reorder_count + REORDER_COUNT_PER_STREAM * self.stream_count
         entry_count += MIN_ENTRY_COUNT + ENTRIES_PER_CONFIRMED_BLOCK * plan.confirmed_count - plan.ahead_count
