@@ -119,3 +119,12 @@ def test_unrelated_trace_of_the_same_file_starts_few_plans(monkeypatch):
     monkeypatch.setattr(simulation.scheduler, "start_plan", record_plan)
     simulation.run([Read(b"a.bin", index * 128 * KIB, 128 * KIB, 0.001) for index in range(2000)])
     assert sources.count("replay") < 50
+
+
+def test_stream_yields_to_a_reader_that_overlaps_its_own_misses():
+    """As a Parquet reader: the first reads come one by one, and the others 32 at a time."""
+    reads = sorted(draw_reads(b"a.bin", 600 * MIB, 640, 70 * KIB))
+    readers = [[read._replace(gap_seconds=0) for read in reads[32 + index :: 32]] for index in range(32)]
+    simulation = create_simulation()
+    simulation.run(reads[:32])
+    assert 0 < simulation.run_readers(readers).statistics["density.stream"].prefetched_blocks < 1500

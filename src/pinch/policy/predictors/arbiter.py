@@ -9,7 +9,7 @@ from pinch.policy.predictors.accounts import Accounts
 from pinch.policy.predictors.base import Observation, Priority, Retention
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import MAX_KIND_COUNT, get_target_key
-from pinch.policy.predictors.price import get_spare_price
+from pinch.policy.predictors.price import get_link_price, get_spare_price
 from pinch.policy.predictors.streaks import MIN_STREAK, Streaks
 from pinch.policy.scheduler.plan import (
     CREDIT_PER_USED_BLOCK,
@@ -84,6 +84,8 @@ class Arbiter:
             self._accounts.reward_plan(best, best_wasted_count, run_read_count > 1)
             if blocks.is_absent and best.pinned_count < best.credit / 4:
                 self._cancel_partial_plans(plans, best)
+        if blocks.needs_fetch and self._is_link_busy:
+            self._cancel_unaffordable_plans()
         priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
         if priority == Priority.LOOKAHEAD:
             for plan in plans:
@@ -158,6 +160,16 @@ class Arbiter:
         for plan in plans:
             is_partial = not plan.has_explained_read and plan.prediction.priority >= Priority.REPLAY
             if is_partial and plan.pinned_count > max(best.pinned_count, PROVEN_BLOCKS):
+                self._scheduler.cancel_plan(plan)
+
+    def _cancel_unaffordable_plans(self) -> None:
+        """Overlapping misses are cheap, and queue behind the blocks that a wide plan wastes."""
+        price = get_link_price(self._scheduler)
+        for plan in [plan for plan in self._scheduler.plans if plan.prediction.credit_per_access]:
+            if (
+                plan.confirmed_count
+                and plan.wasted_count * plan.mean_match_blocks > price * plan.confirmed_count
+            ):
                 self._scheduler.cancel_plan(plan)
 
     def _cancel_redundant_replays(self, plans: list[Plan]) -> None:

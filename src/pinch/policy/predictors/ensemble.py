@@ -52,7 +52,7 @@ class Ensemble:
 
     def forget_reads(self) -> None:
         """Free what was learned from the reads so far. Plans go on."""
-        for release in self._density.propose_releases(releases_all=True):
+        for release in self._density.regions.propose_releases(releases_all=True):
             self._arbiter.accept_proposal(release)
         self._history.forget_reads()
         self.index.forget_reads()
@@ -94,7 +94,7 @@ class Ensemble:
             return
         history.add_access(access)
         read = arbiter.score_plans(access, blocks, history.run.access_count)
-        for release in self._density.propose_releases():
+        for release in self._density.regions.propose_releases():
             arbiter.accept_proposal(release)
         for predictor in self._predictors:
             try:

@@ -106,7 +106,7 @@ class ReplayPredictor:
             is_unfollowed = history.stream_count > 1 and not any(
                 plan.prediction.stream is not None and plan.accuracy > TRUSTED_ACCURACY for plan in read.plans
             )
-            if read.is_absent or not (is_lost or is_unfollowed):
+            if read.is_absent or (history.stream_count > 1 and not is_unfollowed):
                 reader.searches.record_success()
             if (is_lost or is_unfollowed) and reader.searches.admit_attempt():
                 yield from self._align(access, reader, is_lost)
