@@ -250,17 +250,14 @@ def test_split_reads_cost_one_round_trip_and_waste_little():
     assert result.fetched_blocks < 1.1 * result.distinct_blocks
 
 
-def test_trace_transfers_to_other_subjects():
+def test_reads_of_one_subject_transfer_to_the_next_ones():
     offsets = sample_offsets(40 * MIB, 100)
-    earlier, reads = (
-        [
-            read
-            for path in paths
-            for read in read_headers([path]) + [Read(path, offset, 100, 0.004) for offset in offsets]
-        ]
-        for paths in (SUBJECTS[:2], SUBJECTS[20:22])
-    )
-    result, demand_seconds = simulate(reads, ["replay"], earlier)
+    reads = [
+        read
+        for path in SUBJECTS[:12]
+        for read in read_headers([path]) + [Read(path, offset, 100, 0.004) for offset in offsets]
+    ]
+    result, demand_seconds = simulate(reads, ["replay"])
     assert result.stall_seconds < demand_seconds / 8
 
 

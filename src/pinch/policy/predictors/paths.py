@@ -152,21 +152,6 @@ def iterate_row_starts(name: bytes) -> Iterator[bytes]:
         yield from (b"%b%d.%d" % (match[1], int(match[2]) + 1, column) for column in (0, 1))
 
 
-def shift_path(manifest: Manifest, step: Substitution, path: bytes) -> bytes:
-    """Apply `step`, and move the other siblings of its kind as far: 1, 2, 3 become 4, 5, 6 under 1 -> 4."""
-    other = find_substitution(join_path(step.directory, step.old), path)
-    if other is None or other.directory != step.directory or get_kind(other.new) != get_kind(step.old):
-        return step.apply(path)
-    old, new, sibling = (
-        manifest.find_file(join_path(step.directory, name)) for name in (step.old, step.new, other.new)
-    )
-    shifted = (
-        manifest.get_file(sibling.ordinal + new.ordinal - old.ordinal) if old and new and sibling else None
-    )
-    name = shifted.path.rpartition(b"/")[2] if shifted else other.new
-    return Substitution(step.directory, other.new, name).apply(path)
-
-
 def continue_numbers(old: bytes, new: bytes) -> bytes | None:
     old_parts, parts = DIGITS.split(old), DIGITS.split(new)
     if old_parts[::2] != parts[::2] or any(len(part) > MAX_NUMBER_DIGITS for part in parts[1::2]):

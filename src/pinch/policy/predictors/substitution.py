@@ -1,12 +1,10 @@
-"""Replays the reads of one subject, session or file on another.
+"""Replays the reads of one iteration of a loop over subjects, sessions or files on the next ones.
 
-The template is the previous iteration of a loop in this run, or another run's trace. Headers, trailers and
-files that are read whole transfer almost always, and the other offsets only if the data does not choose
-them, so the two are separate plans that earn their windows separately.
+Headers, trailers and files that are read whole transfer almost always, and the other offsets only if the
+data does not choose them, so the two are separate plans that earn their windows separately.
 """
 
 import functools
-import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
@@ -25,10 +23,8 @@ from pinch.policy.predictors.paths import (
     find_next_name,
     find_substitution,
     get_kind,
-    get_target_key,
     is_analogous,
     iterate_row_starts,
-    shift_path,
 )
 from pinch.policy.predictors.run_length import is_start_of_whole_read
 from pinch.policy.scheduler.plan import MIN_OPEN_ENDED_BLOCKS, Prediction
@@ -121,14 +117,12 @@ def predict_reads(
             iterate(structure),
             STRUCTURE_BLOCKS,
             (source, loop),
-            is_persistent=source != "replay.iteration" and loop[0] < MAX_PERSISTENT_DEPTH,
+            is_persistent=source == "replay.loop" and loop[0] < MAX_PERSISTENT_DEPTH,
             min_reorder_count=12,
             min_window_blocks=STRUCTURE_BLOCKS,
             is_open_ended=source == "replay.loop",
             min_open_ended_blocks=SMALL_READ_WINDOW_BLOCKS if is_small else MIN_OPEN_ENDED_BLOCKS,
             waste_penalty=1,
-            # Popular chunks keep confirming another subject's order.
-            max_waste_ratio=1 if source == "replay.subject" else math.inf,
         )
     if body := [read for read in template if not read.is_structural]:
         source += "-offsets"
@@ -140,14 +134,11 @@ class SubstitutionPredictor:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._arrival_count = 0
         self._tokens: OrderedDict[bytes, float] = OrderedDict()  # By kind of file.
 
     def propose_plans(self, read: Observation) -> Proposals:
         history, file = self._history, read.access.file
-        has_new_trace = self._arrival_count != history.traces.arrival_count
-        self._arrival_count = history.traces.arrival_count
-        if not (has_new_trace or (history.is_new_file and read.may_search)):
+        if not (history.is_new_file and read.may_search):
             return
         # Starting plans takes milliseconds, which a reader of many small files would wait for.
         if any(
@@ -155,17 +146,9 @@ class SubstitutionPredictor:
             for plan in read.plans
         ):
             return
-        sources = {
-            plan.prediction.source.removesuffix("-offsets")
-            for plan in read.plans
-            if plan.prediction.priority == Priority.SUBSTITUTION
-        }
-        if not (self._spend_token(file, bool(sources)) or has_new_trace):
-            return
-        if history.is_new_file and sources <= {"replay.subject"}:
+        is_predicted = any(plan.prediction.priority == Priority.SUBSTITUTION for plan in read.plans)
+        if self._spend_token(file, is_predicted) and not is_predicted:
             yield from self._follow_loop(file)
-        if not sources:
-            yield from self._follow_other_run(file)
 
     def _spend_token(self, file: File, is_predicted: bool) -> bool:
         """Files of a kind that plans fail to predict rarely start new ones."""
@@ -196,26 +179,6 @@ class SubstitutionPredictor:
             "replay.iteration", loop, template, functools.partial(self._iterate_template, step.apply)
         )
         yield from predict_reads("replay.loop", loop, template, functools.partial(self._iterate_loop, step))
-
-    def _follow_other_run(self, file: File) -> Proposals:
-        traces = self._history.traces
-        segments = [item[1:] for item in traces.get_loaded_segments() if item[0] != traces.run_id]
-        if any(file.path in segment.index_by_path for _, segment in segments):
-            return  # Replay has a better template.
-        for segment in (segment for segment_index, segment in segments if not segment_index):
-            for path_index, path in enumerate(segment.paths[:SEARCHED_PATH_COUNT]):
-                if get_target_key(path) == get_target_key(file.path):
-                    return  # Another chunk of the same array is no other subject.
-                if is_analogous(path, file.path) and (step := find_substitution(path, file.path)):
-                    template = read_template(segment, segment.path_indexes.index(path_index))
-                    substitute = functools.partial(shift_path, self._history.manifest, step)
-                    yield from predict_reads(
-                        "replay.subject",
-                        (0, b""),
-                        template,
-                        functools.partial(self._iterate_template, substitute),
-                    )
-                    return
 
     def _iterate_loop(self, step: Substitution, template: list[TemplateRead]) -> Iterator[Extent | None]:
         manifest = self._history.manifest

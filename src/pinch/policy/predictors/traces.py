@@ -41,7 +41,6 @@ class TraceLibrary:
         self.summaries: dict[str, TraceSummary] = {}  # Other runs, most similar first.
         self.open_segment = Segment()
         self.closed_segment_count = 0
-        self.arrival_count = 0  # How often the start of another run's trace has been loaded.
         self.live_segment_index = 0  # The last that a plan has reached in the live trace.
         self.live_agreed_count = 0  # The first accesses of the live trace that a second run has made too.
         self._agreed_blocks: dict[Position, int] = {}  # Until the next segment is added.
@@ -112,7 +111,6 @@ class TraceLibrary:
         if segment is None:
             self._lost.add((run_id, index))
             return
-        self.arrival_count += run_id != self.run_id and not index and (run_id, index) not in self._segments
         self._segments[run_id, index] = segment
         self._segments.move_to_end((run_id, index))
         self._evict_segments()
