@@ -109,6 +109,8 @@ def predict_reads(
     iterate: Callable[[list[TemplateRead]], Iterator[Extent | None]],
 ) -> Proposals:
     """`loop` is the depth of the substituted name, and the kind of its directory."""
+    # The next iteration comes only after this one, however long that is.
+    is_persistent = source == "replay.loop" and loop[0] < MAX_PERSISTENT_DEPTH
     if structure := [read for read in template if read.is_structural]:
         is_small = all(read.length <= MAX_SMALL_READ_BYTES for read in structure)
         yield Prediction(
@@ -117,7 +119,7 @@ def predict_reads(
             iterate(structure),
             STRUCTURE_BLOCKS,
             (source, loop),
-            is_persistent=source == "replay.loop" and loop[0] < MAX_PERSISTENT_DEPTH,
+            is_persistent=is_persistent,
             min_reorder_count=12,
             min_window_blocks=STRUCTURE_BLOCKS,
             is_open_ended=source == "replay.loop",
@@ -126,7 +128,14 @@ def predict_reads(
         )
     if body := [read for read in template if not read.is_structural]:
         source += "-offsets"
-        yield Prediction(source, Priority.SUBSTITUTION, iterate(body), STRUCTURE_BLOCKS // 4, (source, loop))
+        yield Prediction(
+            source,
+            Priority.SUBSTITUTION,
+            iterate(body),
+            STRUCTURE_BLOCKS // 4,
+            (source, loop),
+            is_persistent=is_persistent,
+        )
 
 
 class SubstitutionPredictor:
