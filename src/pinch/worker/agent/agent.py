@@ -48,7 +48,6 @@ from pinch.worker.ipc.enclosing_run import create_version_error
 from pinch.worker.ipc.launch import Script
 from pinch.worker.ipc.messages import Done, Failure, Request, RunEndedError
 from pinch.worker.ipc.settings import AgentSettings
-from pinch.worker.ipc.slot_memory import FileSlotMemory
 
 if TYPE_CHECKING:
     from pinch.worker.agent.inference import InferenceHost
@@ -92,12 +91,7 @@ class Agent:
         if lease is not None:  # The shared store holds what the processes displace.
             budget = reserve_process_memory(budget, HeadroomGauge().limit_bytes)._replace(disk_slot_count=0)
         self._scratch_file = scratch_file
-        memory = None
-        if scratch_file is not None:
-            slot_count = budget.memory_slot_count + budget.disk_slot_count
-            budget = budget._replace(memory_slot_count=slot_count, disk_slot_count=0)
-            memory, scratch_file = FileSlotMemory(scratch_file.descriptor, slot_count), None
-        self._arena = GuardedArena(budget.memory_slot_count, memory is not None, memory)
+        self._arena = GuardedArena(budget.memory_slot_count)
         scheduler = Scheduler(budget)
         self._memory = MemoryMonitor(budget, scheduler, self._arena, self._schedule_step)
         self._fetch_processes = ProcessPool(

@@ -16,7 +16,6 @@ from pinch.policy.scheduler.memory_pressure import (
 )
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.ipc.arena import ArenaWriter
-from pinch.worker.ipc.slot_memory import FileSlotMemory
 
 RELEASE_BATCH_SLOTS = 2048  # A larger batch has more adjacent slots, but its first memory is free later.
 MIN_GROWTH_SLOTS = 16
@@ -32,8 +31,7 @@ class MemoryMonitor:
         self, budget: Budget, scheduler: Scheduler, arena: ArenaWriter, on_resize: Callable[[], None]
     ) -> None:
         self._gauge = HeadroomGauge()
-        self._is_file = isinstance(arena.memory, FileSlotMemory)
-        self.pressure = MemoryPressure(0 if self._is_file else arena.slot_count * BLOCK_BYTES)
+        self.pressure = MemoryPressure(arena.slot_count * BLOCK_BYTES)
         self.max_process_count = MAX_PREDICTION_PROCESS_COUNT
         if self._gauge.limit_bytes < SMALL_WORKER_BYTES:
             self.max_process_count = int(budget.prediction_bytes > 0)
@@ -67,7 +65,7 @@ class MemoryMonitor:
             self._arena.slot_count,
         )
         budget_bytes = max_count * BLOCK_BYTES - self.session_bytes
-        tier_bytes = budget_bytes if self._is_file else min(self.pressure.allowed_tier_bytes, budget_bytes)
+        tier_bytes = int(min(self.pressure.allowed_tier_bytes, budget_bytes))
         slot_count = min(max(tier_bytes // BLOCK_BYTES, min_count), max_count)
         if slot_count < cache.slot_count or cache.slot_count < slot_count >= min(
             cache.slot_count + MIN_GROWTH_SLOTS, max_count

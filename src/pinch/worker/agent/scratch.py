@@ -19,7 +19,7 @@ from pinch.common.system.resources import count_slurm_tasks, get_file_size_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
-from pinch.policy.scheduler.memory_pressure import reserve_process_memory
+from pinch.policy.scheduler.memory_pressure import SMALL_WORKER_BYTES, reserve_process_memory
 from pinch.worker.agent.disk_copier import DISK_TIMEOUT_SECONDS
 from pinch.worker.agent.scratch_file import ScratchFile, create_unnamed_file, get_free_bytes
 
@@ -123,7 +123,7 @@ def create_cache(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:
         budget = fitted_budget
     if not (size := budget.disk_slot_count * BLOCK_BYTES):
         return budget, None
-    return budget, create_scratch_file(size, budget_bytes is not None, True)
+    return budget, create_scratch_file(size, budget_bytes is not None, limit_bytes < SMALL_WORKER_BYTES)
 
 
 async def create_cache_with_timeout(budget_bytes: int | None) -> tuple[Budget, ScratchFile | None]:

@@ -211,11 +211,9 @@ class TableWriter(Table):
 class ArenaWriter(TableWriter):
     """The memory tier: its table and its slots."""
 
-    def __init__(
-        self, slot_count: int, is_verified_on_read: bool = False, memory: SlotMemory | None = None
-    ) -> None:
+    def __init__(self, slot_count: int, is_verified_on_read: bool = False) -> None:
         super().__init__(slot_count, is_verified_on_read)
-        self.memory = memory or create_slot_memory(slot_count)
+        self.memory = create_slot_memory(slot_count)
         self.descriptors = [self.descriptor, self.memory.descriptor]  # The arguments of ArenaReader.
         # A buffered disk tier replaces this. It has the blocks that have left the slots early.
         self.read_spilled_block: Callable[[int], Buffer | None] = lambda key: None

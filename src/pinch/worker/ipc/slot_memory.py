@@ -91,20 +91,6 @@ class SlotMemory:
             self.mapping.madvise(advice, run.start << BLOCK_SHIFT, len(run) << BLOCK_SHIFT)
 
 
-class FileSlotMemory(SlotMemory):
-    """A prototype: a failing disk raises SIGBUS, and a hung one blocks the process that uses a slot."""
-
-    def __init__(self, descriptor: int, slot_count: int) -> None:
-        os.posix_fallocate(descriptor, 0, slot_count << BLOCK_SHIFT)
-        super().__init__(descriptor, slot_count)
-
-    def release_slots(self, slots: Sequence[int]) -> None:
-        """The kernel reclaims the pages."""
-
-    def get_allocated_bytes(self) -> int:
-        return 0
-
-
 def create_slot_memory(slot_count: int) -> SlotMemory:
     descriptor = create_memory_file("pinch-cache")
     os.ftruncate(descriptor, slot_count << BLOCK_SHIFT)
