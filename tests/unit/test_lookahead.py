@@ -211,6 +211,7 @@ LOOPS = {
         for rows in zip(draw_rows(200), draw_rows(200), draw_rows(200)):
             for row in rows: read(770 * row)
     """,
+    "set": "for row in set(draw_rows(320).tolist()): read(770 * row)",
     "stack": "rows = draw_rows().tolist()\nwhile rows: read(770 * rows.pop())",
     "queue": "rows = draw_rows().tolist()\nwhile rows: read(770 * rows.pop(0))",
     "packed names": LIST_IMAGES

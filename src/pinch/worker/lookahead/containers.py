@@ -1,4 +1,4 @@
-"""Finds the live NumPy arrays, lists, tuples and dictionaries in a segment of memory, by their headers.
+"""Finds the live NumPy arrays, lists, tuples, sets and dictionaries in a segment of memory, by their headers.
 
 A header states the type, the stride and the length of a sequence, so this takes a fraction of the time of a
 search for raw arrays, and ignores what has been freed.
@@ -15,6 +15,7 @@ from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, find_pointers
 from pinch.worker.lookahead.objects import (
     INTERNED,
+    MAX_INTEGER,
     OB_SIZE,
     OB_TYPE,
     STR_STATE,
@@ -61,6 +62,15 @@ def iterate_containers(
         yield from iterate_array_columns(
             memory, segment.start + start * WORD_BYTES, words[start:][:HEADER_WORD_COUNT].tolist(), min_length
         )
+    # A set has its counts of filled and of used entries, its table's size less 1, and its table.
+    is_set = (fourth >= MIN_TUPLE_LENGTH) & (third >= fourth) & (fifth > third) & (fifth & (fifth + 1) == 0)
+    for start in starts[is_set & (fifth < MAX_MASK_LENGTH) & find_pointers(sixth)].tolist():
+        size, table = words[start + 4 :][:2].tolist()
+        keys, hashes = memory.read_bytes(table, 2 * WORD_BYTES * (size + 1)).view(np.int64).reshape(-1, 2).T
+        if len(numbers := hashes[(keys != 0) & (hashes >= 0) & (hashes < MAX_INTEGER)]) >= MIN_TUPLE_LENGTH:
+            yield Sequence.from_array(
+                memory, numbers, segment.start + start * WORD_BYTES
+            )  # An int is its hash.
     # A list has a capacity of up to twice its length, a tuple has its items, and a dictionary its keys.
     is_list = (fifth >= third) & (fifth <= 2 * third + MIN_LENGTH) & find_pointers(fourth)
     has_pointer = find_pointers(fifth) & (third >= MIN_TUPLE_LENGTH)
