@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from bisect import bisect_right
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -408,12 +407,6 @@ class Cursor:
         ranks = [rank for rank in np.flatnonzero(is_valid).tolist() if indexes[rank] not in read_indexes]
         volume = 1 if space.is_bytes else get_volume(self.last_step.box)
         count = min(len(ranks), MAX_FORECAST_EXTENTS // (volume * len(offsets)) + 1)
-        if len(self._get_span()) > MAX_SKIPPED_COUNT and self.is_ordered:  # Each reader is in its own batch.
-            positions = [-math.inf, *sorted(index for index, _ in self._positions.values())]
-            ranks[:count] = sorted(
-                ranks[:count],
-                key=lambda rank: indexes[rank] - positions[bisect_right(positions, indexes[rank]) - 1],
-            )
         boxes = [
             tuple((start + offset, stop + offset) for start, stop in box)
             for box in sides[:, ranks[:count]].astype(np.int64).transpose(1, 0, 2).tolist()
@@ -436,4 +429,4 @@ class Cursor:
                 ends.append(len(extents))
                 if len(extents) >= MAX_FORECAST_EXTENTS:
                     break
-        return extents, ends, indexes[min(ranks[len(ends) :])] if len(ends) < len(ranks) else indexes.stop
+        return extents, ends, indexes[ranks[len(ends)]] if len(ends) < len(ranks) else indexes.stop
