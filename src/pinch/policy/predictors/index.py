@@ -66,7 +66,9 @@ class IndexPredictor:
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
         scheduler = self._scheduler
-        is_missed = read.is_absent or read.is_on_disk or (read.is_costly and not own_plans)
+        # A reader copies a block of the disk tier without a request if the page cache has it.
+        is_loaded = read.is_on_disk and scheduler.request_count > 0
+        is_missed = read.is_absent or is_loaded or (read.is_costly and not own_plans)
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
         self._queue_read(access, is_predicted, is_missed)
         is_jump = self._history.run.access_count == 1
