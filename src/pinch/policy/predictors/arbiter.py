@@ -99,7 +99,7 @@ class Arbiter:
         is_known = priority <= Priority.LOOKAHEAD or any(map(is_proven_trace, plans))
         self._coverages[target] = coverage + (is_known - coverage) / 16
         may_search = self._spend_search_time(blocks.is_absent, priority)
-        is_costly = blocks.is_absent or (best is not None and best.accuracy < MIN_ECONOMICAL_ACCURACY)
+        is_costly = blocks.is_absent or (best is not None and is_wide_guess(best))
         return Observation(
             access, blocks.is_absent, False, plans, priority, may_search, blocks.is_on_disk, is_costly
         )
@@ -221,6 +221,10 @@ def is_reliable(plan: Plan) -> bool:
     is_guess = plan.prediction.priority > Priority.LOOKAHEAD
     is_ahead = plan.accuracy > TRUSTED_ACCURACY and plan.has_pinned_read
     return plan.has_explained_read and plan.credit > 0 and (is_guess or is_ahead)
+
+
+def is_wide_guess(plan: Plan) -> bool:
+    return plan.accuracy < MIN_ECONOMICAL_ACCURACY and plan.prediction.priority != Priority.LOOKAHEAD
 
 
 def is_proven_trace(plan: Plan) -> bool:
