@@ -103,15 +103,24 @@ def append_file(cluster, name, derivation=None, **options):
 
 
 @pytest.mark.parametrize(
-    "damage_file",
-    [corrupt_file, truncate_file, rot_file, replace_with_directory, replace_with_dangling_symlink],
+    ("damage_file", "verifies_base"),
+    [
+        (damage_file, verifies_base)
+        for damage_file in (
+            corrupt_file,
+            truncate_file,
+            replace_with_directory,
+            replace_with_dangling_symlink,
+        )
+        for verifies_base in (False, True)
+    ]
+    + [(rot_file, True)],  # Only a hash finds damage below the file system.
 )
-def test_append_repairs_one_damaged_replica_and_refuses_two(create_cluster, damage_file):
+def test_append_repairs_one_damaged_replica_and_refuses_two(create_cluster, damage_file, verifies_base):
     cluster = create_cluster(2)
     base = cluster.publish_files(FILES, "study")
     cluster.wait_until_healthy()
     damage_file(cluster.find_chunk_files(base.dataset_id, DIGEST)["storage-0"][0])
-    verifies_base = damage_file is rot_file  # Only a hash finds damage below the file system.
     version = append_file(cluster, "study", verifies_base=verifies_base)
     assert count_replicas(cluster, version, list_chunks(cluster, version)) == {2}
     cluster.kill_nodes(*cluster.storage_names)

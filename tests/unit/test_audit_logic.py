@@ -222,6 +222,22 @@ async def test_audit_for_a_publisher_counts_only_hashes_since_its_start(store): 
     assert not (await auditor.update_dataset(dataset, time.monotonic(), 120, time.monotonic())).is_complete
 
 
+@pytest.mark.parametrize("is_inspected", [False, True])
+@pytest.mark.parametrize("is_listed", [False, True])
+async def test_audit_without_a_hash_pass_needs_every_holder(store, is_inspected, is_listed):  # noqa: F811
+    catalog = Catalog(store)
+    await publish_version(catalog, "first")
+    auditor, dataset = create_auditor(catalog, lambda: asyncio.sleep(0)), await catalog.load_dataset("study")
+    auditor._client.fetch_fingerprints = AsyncMock(
+        return_value=SimpleNamespace(
+            placement=await catalog.read_placement(), by_dataset={}, is_complete=is_inspected
+        )
+    )
+    auditor._client.count_copies = AsyncMock(return_value=(np.zeros(0, np.uint8), is_listed))
+    audit = await auditor.update_dataset(dataset, time.monotonic(), 120)
+    assert audit.is_complete == (is_inspected and is_listed)
+
+
 async def test_append_does_not_wait_for_the_hash_pass_of_another(store):  # noqa: F811
     catalog = Catalog(store)
     await publish_version(catalog, "first")

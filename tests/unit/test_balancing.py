@@ -192,9 +192,10 @@ ACTIONS = ["add", "add-many", "kill", "revive", "drain", "undrain", "remove", "s
 ACTIONS += ["avoid", "admit", "resize"]
 
 
-@settings(deadline=None, max_examples=40)
+@pytest.mark.parametrize("added_capacity", [0, 4 << 20])  # `pinch node add` states none.
+@settings(deadline=None, max_examples=4 * len(ACTIONS))
 @given(st.lists(st.tuples(st.sampled_from(ACTIONS), st.integers(0, 100)), max_size=12))
-def test_holders_are_kept_until_settled(actions):
+def test_holders_are_kept_until_settled(added_capacity, actions):
     placement = create_placement(4)
     new_indexes = itertools.count(4)
     for action, number in actions:
@@ -203,7 +204,7 @@ def test_holders_are_kept_until_settled(actions):
         with contextlib.suppress(UsageError):
             if action.startswith("add"):
                 members = [
-                    create_member(next(new_indexes), f"d{number % 5}")
+                    create_member(next(new_indexes), f"d{number % 5}", added_capacity)
                     for _ in range(1 + 30 * (action != "add"))
                 ]
                 placement = add_nodes(before, members)
