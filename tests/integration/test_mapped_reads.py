@@ -26,10 +26,13 @@ def version(cluster):
     return cluster.publish_files({"data.bin": CONTENT})
 
 
-def compare_with_local_copy(cluster, version, directory, code, mode="read"):
+def compare_with_local_copy(cluster, version, directory, code, mode="read", variables=None):
     """Return the report of a run of `code` whose output equals that on a local copy."""
     options = [*OPTIONS, "--output-directory", directory / "output"]
-    outcome = Analysis(cluster, version.label, PREAMBLE + code, directory, options, ["{data}", mode]).finish()
+    arguments = ["{data}", mode]
+    outcome = Analysis(
+        cluster, version.label, PREAMBLE + code, directory, options, arguments, (), variables
+    ).finish()
     source = write_tree(directory / "source", {"data.bin": CONTENT})
     command = [sys.executable, write_script(directory, PREAMBLE + code), source, mode]
     assert outcome.stdout == subprocess.check_output(command, text=True)
@@ -42,7 +45,8 @@ def test_a_scattered_window_is_about_one_access_of_its_length(cluster, version, 
     for index in generator.sample(range(200), 200):
         print(zlib.crc32(view[index * 330_000 :][:69_300]))
     """
-    report = compare_with_local_copy(cluster, version, tmp_path, code, mode)
+    # Lookahead's ranges are whole blocks, which would be pushed and recorded instead of the windows.
+    report = compare_with_local_copy(cluster, version, tmp_path, code, mode, {"PINCH_LOOKAHEAD": "off"})
     assert report["read_count"] < 1.6 * 200
     assert report["bytes_read"] < 1.2 * 200 * 69_300
 

@@ -25,6 +25,7 @@ from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.disk_copier import DISK_TIMEOUT_SECONDS
 from pinch.worker.agent.driver import Driver
 from pinch.worker.agent.earlier_runs import SCAN_TIMEOUT_SECONDS, check_earlier_runs, list_exceeding_traces
+from pinch.worker.agent.forecasts import Forecasts
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
@@ -128,6 +129,7 @@ class Agent:
         self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
         self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)
         self._page_requests = PageRequests(self._services.record, self._sessions, self._stalls)
+        self._forecasts = Forecasts(scheduler, self._memory, self._arena.slot_count)
         self._traffic_notice = TrafficNotice(self._services, self._sessions)
         self._services.fetcher.on_stall = self._reads.decline_readaheads
         self._server = ReaderServer(
@@ -275,6 +277,8 @@ class Agent:
                 self._observe_inline_read(request)
             case messages.GetPage():
                 self._page_requests.add_request(reader, request_id, request)
+            case messages.GetForecast():
+                reader.send(request_id, self._forecasts.create_forecast(reader, request.stream))
             case messages.Hint() | messages.PathHint():
                 with self._services.record.prediction_guard:
                     self._add_hints(request)

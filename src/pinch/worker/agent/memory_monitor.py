@@ -38,6 +38,7 @@ class MemoryMonitor:
         self._block_clock, self._read_time = 0, 0.0  # Of the last sample that found a read.
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
         self.session_bytes = 0  # What the tier leaves for the state of further datasets.
+        self._pushed_bytes = 0  # What it leaves for the pages that mounts push to the page cache.
         self.has_refetches = False  # Whether the tier has been too small since `session_bytes` was set.
         self._scheduler = scheduler
         self._arena = arena
@@ -50,6 +51,11 @@ class MemoryMonitor:
         if self.has_refetches:  # They would continue until the next sample.
             self.has_refetches = False
             self._resize_tier()
+
+    def set_pushed_bytes(self, pushed_bytes: int) -> None:
+        self._pushed_bytes = pushed_bytes
+        self._resize_tier()
+        self._release_slots()
 
     def check_refetches(self) -> None:
         """Once the smaller tier doubles the traffic, the state of further datasets must give way."""
@@ -64,7 +70,7 @@ class MemoryMonitor:
             self._scheduler.min_slot_count,
             self._arena.slot_count,
         )
-        budget_bytes = max_count * BLOCK_BYTES - self.session_bytes
+        budget_bytes = max_count * BLOCK_BYTES - self.session_bytes - self._pushed_bytes
         tier_bytes = int(min(self.pressure.allowed_tier_bytes, budget_bytes))
         slot_count = min(max(tier_bytes // BLOCK_BYTES, min_count), max_count)
         if slot_count < cache.slot_count or cache.slot_count < slot_count >= min(

@@ -189,7 +189,7 @@ class VersionReader:
         self.version = opened.version
         self.label, self.manifest_digest = opened.version.label, opened.version.manifest_digest
         self.run_id = opened.run_id
-        self._file_id_base = opened.file_id_base
+        self.file_id_base = opened.file_id_base
         get_page = functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page)
         self.manifest = Manifest(self.version.root, get_page, self._report_error)
         if opened.path_log:
@@ -206,7 +206,7 @@ class VersionReader:
 
     def adopt_agent(self, other: "VersionReader") -> None:
         """Continue with the agent of `other`, which has opened the same version."""
-        self._file_id_base = other._file_id_base
+        self.file_id_base = other.file_id_base
         self.client = other.client
 
     def read(self, file: File, offset: int, length: int, stream: int = 0) -> bytes:
@@ -218,7 +218,7 @@ class VersionReader:
         if file.is_inline:
             return self._read_inline_file(file, offset, length)
         if length <= client.max_piece_bytes:
-            return client.read_piece(self._file_id_base + file.ordinal, offset, length, join_pieces, stream)
+            return client.read_piece(self.file_id_base + file.ordinal, offset, length, join_pieces, stream)
         # BytesIO hands over its buffer without a copy, so a large read needs its memory once.
         output = io.BytesIO(bytes(length))
         with output.getbuffer() as view:
@@ -236,7 +236,7 @@ class VersionReader:
             return None
         self.client.check_run()
         return self.client.read_cached_piece(
-            self._file_id_base + file.ordinal, offset, length, join_pieces, stream
+            self.file_id_base + file.ordinal, offset, length, join_pieces, stream
         )
 
     def read_into_if_cached(
@@ -250,14 +250,14 @@ class VersionReader:
         if not 0 < length <= client.max_piece_bytes or file.is_inline or client.arena.failure_flag[0]:
             return None
         copy = functools.partial(copy_pieces, destination, 0, skipped_bytes=peeked_bytes)
-        return client.read_cached_piece(self._file_id_base + file.ordinal, offset, length, copy, stream)
+        return client.read_cached_piece(self.file_id_base + file.ordinal, offset, length, copy, stream)
 
     def peek_into(self, file: File, offset: int, destination: memoryview) -> int | None:
         """Like `read_into_if_cached`, but record no access."""
         length = min(len(destination), file.entry.size - offset)
         copy = functools.partial(copy_pieces, destination, 0)
         return (
-            self.client.arena.copy_range(self._file_id_base + file.ordinal, offset, length, copy)
+            self.client.arena.copy_range(self.file_id_base + file.ordinal, offset, length, copy)
             if length > 0
             else None
         )
@@ -266,15 +266,15 @@ class VersionReader:
         """Like `read_if_cached`, but record no access, and return None for an inline file."""
         length = min(length, file.entry.size - offset)
         self.client.check_run()
-        return self.client.arena.copy_range(self._file_id_base + file.ordinal, offset, length, join_pieces)
+        return self.client.arena.copy_range(self.file_id_base + file.ordinal, offset, length, join_pieces)
 
-    def count_cached_bytes(self, file: File, offset: int, length: int) -> int:
+    def count_cached_bytes(self, ordinal: int, offset: int, length: int) -> int:
         """Return the length of the cached prefix of a range within the file."""
-        return self.client.arena.count_cached_bytes(self._file_id_base + file.ordinal, offset, length)
+        return self.client.arena.count_cached_bytes(self.file_id_base + ordinal, offset, length)
 
     def record_read(self, file: File, offset: int, length: int, stream: int) -> None:
         """Record an access to cached bytes that the caller gets with `peek`."""
-        self.client.record_hit(self._file_id_base + file.ordinal, offset, length, stream)
+        self.client.record_hit(self.file_id_base + file.ordinal, offset, length, stream)
 
     def read_into(self, file: File, offset: int, destination: memoryview, stream: int = 0) -> int:
         client = self.client
@@ -291,23 +291,23 @@ class VersionReader:
         for start in range(0, length, piece_bytes):
             copy = functools.partial(copy_pieces, destination, start)
             piece_length = min(piece_bytes, length - start)
-            client.read_piece(self._file_id_base + file.ordinal, offset + start, piece_length, copy, stream)
+            client.read_piece(self.file_id_base + file.ordinal, offset + start, piece_length, copy, stream)
         return length
 
     def send_hints(self, extents: Iterable[Extent], is_certain: bool = False) -> None:
         self.client.check_run()
-        ranges = ((self._file_id_base + file.ordinal, offset, length) for file, offset, length in extents)
+        ranges = ((self.file_id_base + file.ordinal, offset, length) for file, offset, length in extents)
         while batch := list(islice(ranges, HINT_BATCH_SIZE)):
             self.client.get_thread_state().channel.send(Hint(batch, is_certain))
 
     def send_path_hints(self, ranges: Iterable[tuple[bytes, int, int]]) -> None:
         valid_ranges = (item for item in ranges if len(item[0]) <= MAX_PATH_BYTES)
         while batch := list(islice(valid_ranges, PATH_HINT_BATCH_SIZE)):
-            self.client.get_thread_state().channel.send(PathHint(self._file_id_base, batch))
+            self.client.get_thread_state().channel.send(PathHint(self.file_id_base, batch))
 
     def _read_inline_file(self, file: File, offset: int, length: int) -> bytes:
         self.client.get_thread_state().channel.send(
-            InlineRead(self._file_id_base + file.ordinal, offset, length)
+            InlineRead(self.file_id_base + file.ordinal, offset, length)
         )
         return self.manifest.read_inline_file(file)[offset : offset + length]
 
@@ -324,7 +324,7 @@ class VersionReader:
     def _fetch_page_data(self, chunk: ChunkReference) -> bytes:
         if not may_wait_for_pages.get():
             raise PageMissingError(chunk)
-        return self.client.get_thread_state().channel.call(GetPage(self._file_id_base, chunk), PageData).data
+        return self.client.get_thread_state().channel.call(GetPage(self.file_id_base, chunk), PageData).data
 
     def _fetch_page(self, chunk: ChunkReference) -> Page:
         data = self._fetch_page_data(chunk)

@@ -128,18 +128,20 @@ class Channel:
             self._on_wait()
         poller = select.poll()
         poller.register(self._socket, select.POLLIN)
-        if not poller.poll(WAIT_INTERVAL_MILLISECONDS):
-            return
+        packet = self.poll_reply() if poller.poll(WAIT_INTERVAL_MILLISECONDS) else None
+        if packet and packet[0] in self._replies:
+            self._replies[packet[0]] = packet[1]
+
+    def poll_reply(self) -> tuple[int, Reply] | None:
+        """Return the next reply and its request ID, if one has arrived."""
         try:
-            request_id, reply = decode_packet(self._socket.recv(MAX_MESSAGE_BYTES, socket.MSG_DONTWAIT))
+            return decode_packet(self._socket.recv(MAX_MESSAGE_BYTES, socket.MSG_DONTWAIT))
         except (BlockingIOError, ConnectionError) as cause:
             if is_from_signal_handler(cause):
                 raise
             if isinstance(cause, BlockingIOError):
-                return
+                return None
             raise AgentLostError from None
-        if request_id in self._replies:
-            self._replies[request_id] = reply
 
 
 def is_in_other_namespace(address: str) -> bool:

@@ -123,6 +123,17 @@ class PathHint(Message):
     ranges: list[tuple[bytes, int, int]]
 
 
+class GetForecast(Message):
+    stream: int
+
+
+class Forecast(Message):
+    """The stream's predicted reads from its last one on, as (file ID, offset, length)."""
+
+    ranges: list[tuple[int, int, int]]
+    max_pushed_bytes: int  # What the budget leaves for this connection's unread pages in the page cache.
+
+
 class SetLimit(Message):
     max_fetch: str
 
@@ -287,6 +298,7 @@ Request = (
     | Release
     | Hint
     | PathHint
+    | GetForecast
     | SetLimit
     | AddReadBlocks
     | KeepRegistration
@@ -297,7 +309,7 @@ Request = (
     | ReportScript
     | Finish
 )
-Reply = Greeting | OpenedVersion | VersionList | PageData | Done | Failure | Finished
+Reply = Greeting | OpenedVersion | VersionList | PageData | Forecast | Done | Failure | Finished
 
 encode_packet = msgspec.msgpack.Encoder().encode
 decode_request = msgspec.msgpack.Decoder(tuple[int, Request]).decode

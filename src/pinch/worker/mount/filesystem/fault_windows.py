@@ -66,10 +66,12 @@ class FaultWindows:
                     break
         else:
             extent, start, end = self._resume_extent(offset) or self._start_extent(offset)
-            if len(self._recent) >= MAX_RECENT_COUNT:
-                self._suspend_extent(self._recent.pop())
-        self._recent.appendleft(extent)
+        self._add_recent(extent)
         return extent, start, end
+
+    def add_extent(self, start: int, end: int) -> None:
+        """Record a window that the reader has reached without a fault."""
+        self._add_recent(FaultExtent(start, end, start, range(start, end)))
 
     def confirm_window(self, extent: FaultExtent, start: int, end: int) -> None:
         """Record the part of a new window that is being read."""
@@ -90,15 +92,18 @@ class FaultWindows:
         if offset < extent.start:
             end = offset + mmap.PAGESIZE
             return max(end - min(length, MAX_BACKWARD_BYTES), 0), end
-        if extent.end <= extent.estimated_end <= offset:
+        if extent.end <= extent.estimated_end <= offset < extent.end + MIN_WINDOW_BYTES:
             self._increase_estimate()
         # The skipped pages add no block, and a strided reader returns for them in its next pass.
         return extent.end, extent.estimated_end if offset < extent.estimated_end else offset + length
 
-    def _suspend_extent(self, extent: FaultExtent) -> None:
-        if len(self._suspended) >= MAX_SUSPENDED_COUNT:
-            self._suspended.clear()
-        self._suspended[id(self), extent.end] = extent.start
+    def _add_recent(self, extent: FaultExtent) -> None:
+        self._recent.appendleft(extent)
+        if len(self._recent) > MAX_RECENT_COUNT:
+            if len(self._suspended) >= MAX_SUSPENDED_COUNT:
+                self._suspended.clear()
+            oldest = self._recent.pop()
+            self._suspended[id(self), oldest.end] = oldest.start
 
     def _resume_extent(self, offset: int) -> tuple[FaultExtent, int, int] | None:
         if (start := self._suspended.pop((id(self), offset), None)) is None:

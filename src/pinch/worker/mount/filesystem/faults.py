@@ -14,6 +14,8 @@ from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.filesystem.fault_windows import FaultWindows
 from pinch.worker.mount.filesystem.files import FileTable
+from pinch.worker.mount.filesystem.push_window import FileRange, add_margins
+from pinch.worker.mount.filesystem.pushes import Pushes
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.speculation import is_near_limit, read_ahead
 from pinch.worker.mount.filesystem.writes import WriteOperations
@@ -26,6 +28,7 @@ class PageFaults:
         self, reader: VersionReader, writes: WriteOperations, files: FileTable, readahead: Readahead
     ) -> None:
         self.windows: dict[int, FaultWindows] = {}  # By node ID.
+        self.pushes = Pushes(reader, files, readahead, self.windows)
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
@@ -36,8 +39,11 @@ class PageFaults:
 
     def start_window(self, node_id: int, offset: int, thread_id: int) -> bool:
         """Handle a fault on the page at `offset`. Return whether an access with that page is recorded."""
+        pushed = self.pushes.match_fault(node_id, offset, thread_id)
         with self._windows_lock:
             windows = self._last_windows = self.windows.get(node_id) or self._add_file(node_id)
+            if pushed:
+                windows.add_extent(*add_margins(pushed)[1:3])
             extent, start, end = windows.choose_window(offset)
             is_new = offset not in extent.recorded
         if node_id in self._nodes:
@@ -52,6 +58,7 @@ class PageFaults:
                 start, end = self._record_window(file, offset, start, end, thread_id)
             with self._windows_lock:
                 windows.confirm_window(extent, start, end)
+            self.pushes.add_fault_window(FileRange(node_id, start, end), thread_id)
         if end - start > mmap.PAGESIZE:
             self._readahead.request_pages(node_id, start, end)
         return start < end
@@ -83,10 +90,10 @@ class PageFaults:
         reader, block_start = self._reader, offset - offset % BLOCK_BYTES
         if is_near_limit(reader):
             start, end = max(start, block_start), min(end, block_start + BLOCK_BYTES)
-        first, cached_end = start, start + reader.count_cached_bytes(file, start, end - start)
+        first, cached_end = start, start + reader.count_cached_bytes(file.ordinal, start, end - start)
         if cached_end <= offset and start < block_start:
             first = block_start
-            cached_end = first + reader.count_cached_bytes(file, first, end - first)
+            cached_end = first + reader.count_cached_bytes(file.ordinal, first, end - first)
         if cached_end > offset:
             reader.record_read(file, first, cached_end - first, thread_id)
             return first, cached_end

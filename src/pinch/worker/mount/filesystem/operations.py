@@ -56,6 +56,7 @@ class Operations:
         self._open_flags = CACHED_FLAGS
         self._reads = ReadOperation(reader, writes, files, threads, readahead)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
+        self.pushes = self._reads.pushes
         self._files = files
         listings = Listings(reader, self._nodes, files, self._check_run)
         self.table: dict[int, Operation] = {

@@ -23,7 +23,7 @@ CLONE_FILES = 0x400
 MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.
 MAX_PATH_BYTES = 4096
 MAX_OPEN_FILE_COUNT = 256
-MAX_QUEUE_LENGTH = 1024
+MAX_QUEUE_LENGTH = 8192
 
 
 @dataclass(slots=True)

@@ -43,6 +43,7 @@ class ReadOperation:
         self._get_file = files.get_attributes
         self._threads = threads
         self._faults = PageFaults(reader, writes, files, readahead)
+        self.pushes = self._faults.pushes
         self._read_kernel_readahead = functools.partial(read_kernel_readahead, reader)
         self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)
