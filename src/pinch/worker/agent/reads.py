@@ -16,7 +16,7 @@ from pinch.worker.agent.server import Reader
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.stall_meter import Stall, classify_miss
 from pinch.worker.agent.timeline import TimelineRecorder
-from pinch.worker.ipc.access_log import INFERRED_FLAG, UNOBSERVED_STREAM, Record
+from pinch.worker.ipc.access_log import INFERRED_FLAG, Record
 from pinch.worker.ipc.messages import Demand, Done, Failure
 
 # A reader that is paused after its reply must not hold slots that others need.
@@ -165,9 +165,6 @@ class ReadTracker:
         """Send the demand of `miss`, if there is one, before any prediction code runs."""
         keys, record = get_block_keys(file_id, offset, length), self._services.record
         session = self._sessions[file_id >> ORDINAL_BITS]
-        if stream == UNOBSERVED_STREAM:
-            session.limit.read_blocks.add_blocks(keys, session.get_file(file_id & ORDINAL_MASK).entry.size)
-            return
         is_inferred, stream = stream >= INFERRED_FLAG, stream & ~INFERRED_FLAG
         if keys == self._last_keys and miss is None:
             with record.prediction_guard:

@@ -8,7 +8,6 @@ HEADER_BYTES = 128  # The two counters are on different cache lines.
 CAPACITY = (LOG_BYTES - HEADER_BYTES) // RECORD.size
 WRITTEN, CONSUMED = 0, 8
 INFERRED_FLAG = 1 << 31  # In a stream, which is a thread ID. See Access.is_inferred.
-UNOBSERVED_STREAM = 1 << 30  # A record with it counts towards --max-fetch, but no predictor sees it.
 
 Record = tuple[float, int, int, int, int]
 

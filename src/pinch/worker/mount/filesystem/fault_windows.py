@@ -53,8 +53,11 @@ class FaultWindows:
         windows.fault_count, windows._recent = 0, deque()
         return windows
 
-    def choose_window(self, offset: int) -> tuple[FaultExtent, int, int]:
-        """Return the extent of the fault at `offset`, and the start and the end of the range to read."""
+    def choose_window(self, offset: int, is_estimate_fixed: bool = False) -> tuple[FaultExtent, int, int]:
+        """Return the extent of the fault at `offset`, and the start and the end of the range to read.
+
+        `is_estimate_fixed` is for a reader whose continuations are hidden by pushed pages.
+        """
         self.fault_count += 1
         for index, extent in enumerate(self._recent):
             if extent.start - BLOCK_BYTES < offset < extent.end + BLOCK_BYTES:
@@ -65,21 +68,18 @@ class FaultWindows:
                     start, end = self._continue_extent(extent, offset)
                     break
         else:
-            extent, start, end = self._resume_extent(offset) or self._start_extent(offset)
+            extent, start, end = self._resume_extent(offset) or self._start_extent(offset, is_estimate_fixed)
         self._add_recent(extent)
         return extent, start, end
-
-    def add_extent(self, start: int, end: int) -> None:
-        """Record a window that the reader has reached without a fault."""
-        self._add_recent(FaultExtent(start, end, start, range(start, end)))
 
     def confirm_window(self, extent: FaultExtent, start: int, end: int) -> None:
         """Record the part of a new window that is being read."""
         extent.start, extent.end = min(extent.start, start), max(extent.end, end)
         extent.recorded = range(start, end)
 
-    def _start_extent(self, offset: int) -> tuple[FaultExtent, int, int]:
-        self._decrease_estimate()
+    def _start_extent(self, offset: int, is_estimate_fixed: bool) -> tuple[FaultExtent, int, int]:
+        if not is_estimate_fixed:
+            self._decrease_estimate()
         if self._estimate_bytes > MIN_WINDOW_BYTES:
             start, length = offset, round_to_pages(self._estimate_bytes)
         else:

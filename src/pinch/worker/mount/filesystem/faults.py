@@ -14,7 +14,7 @@ from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.filesystem.fault_windows import FaultWindows
 from pinch.worker.mount.filesystem.files import FileTable
-from pinch.worker.mount.filesystem.push_window import FileRange, add_margins
+from pinch.worker.mount.filesystem.push_window import FileRange
 from pinch.worker.mount.filesystem.pushes import Pushes
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.speculation import is_near_limit, read_ahead
@@ -39,12 +39,15 @@ class PageFaults:
 
     def start_window(self, node_id: int, offset: int, thread_id: int) -> bool:
         """Handle a fault on the page at `offset`. Return whether an access with that page is recorded."""
-        pushed = self.pushes.match_fault(node_id, offset, thread_id)
+        for pushed in (batch := self.pushes.get_batch(thread_id)):
+            if pushed.start <= offset < pushed.end and pushed.node_id == node_id:
+                if not self._readahead.queue:  # It has not overtaken the push, so the pages were dropped.
+                    self.pushes.record_loss(thread_id)
+                self._readahead.request_pages(node_id, offset, pushed.end)
+                return True
         with self._windows_lock:
             windows = self._last_windows = self.windows.get(node_id) or self._add_file(node_id)
-            if pushed:
-                windows.add_extent(*add_margins(pushed)[1:3])
-            extent, start, end = windows.choose_window(offset)
+            extent, start, end = windows.choose_window(offset, is_estimate_fixed=bool(batch))
             is_new = offset not in extent.recorded
         if node_id in self._nodes:
             file, start, end = self._clip_to_overlay(node_id, offset, start, end)
@@ -58,7 +61,7 @@ class PageFaults:
                 start, end = self._record_window(file, offset, start, end, thread_id)
             with self._windows_lock:
                 windows.confirm_window(extent, start, end)
-            self.pushes.add_fault_window(FileRange(node_id, start, end), thread_id)
+            self.pushes.add_window(FileRange(node_id, start, end), offset, thread_id)
         if end - start > mmap.PAGESIZE:
             self._readahead.request_pages(node_id, start, end)
         return start < end

@@ -1,7 +1,7 @@
 """Follows one thread through its forecast, and chooses the ranges to push. It does no I/O.
 
-A pushed range causes no request, so the thread's position is known only at its faults. The window therefore
-has *markers*, ranges with an absent page. A fault there confirms the ranges before it.
+A pushed range causes no request, so the thread's position is known only at its faults. A fault in the next
+range of the forecast confirms the last batch, and starts another. Batches grow while that repeats.
 """
 
 import itertools
@@ -12,17 +12,15 @@ from typing import NamedTuple
 
 from pinch.model.digest import BLOCK_BYTES
 
-MARKER_INTERVAL_SECONDS = 0.012  # The agent learns of reads this late, which shortens its prefetch lead.
-MIN_BATCH_COUNT, MAX_BATCH_COUNT = 3, 32  # The ranges from one marker to the next.
-# A shorter marker is left absent entirely, so that its fault gives the predictors an independent offset.
-MIN_PIECE_BYTES = 384 << 10
+MAX_BATCH_COUNT = 32
 MAX_PIECE_BYTES = 1 << 20
 MAX_SKIPPED_COUNT = 8  # A fault farther ahead in the forecast is a coincidence.
-# The window has at most this part of the ranges and of the bytes that the thread has read in order.
-LEAD_DIVISOR = 2
-SKIP_DIVISOR = 4  # The processes of a pool share one forecast, and each skips the ranges of the others.
-MAX_ORDERED_COUNT = 8 * MAX_BATCH_COUNT
-MAX_PADDING_BYTES = BLOCK_BYTES + 4 * PAGESIZE  # At either end of a range. Lookahead rounds to blocks.
+# After this many faults in order, each lengthens the batches by one range. Predictors learn only from faults.
+WARMUP_COUNT = 8
+BATCH_DIVISOR = 2  # A batch has at most this part of the bytes that the thread has read in order.
+SKIP_DIVISOR = 2  # The processes of a pool share one forecast, and each skips the ranges of the others.
+MAX_ORDERED_COUNT = 2 * (WARMUP_COUNT + MAX_BATCH_COUNT)
+MAX_PADDING_BYTES = 2 * BLOCK_BYTES  # At either end of a range. Lookahead rounds to blocks.
 
 
 class FileRange(NamedTuple):
@@ -32,152 +30,120 @@ class FileRange(NamedTuple):
     is_continuation: bool = False  # It is a later piece of one predicted range.
 
 
-class Entry(NamedTuple):
-    range: FileRange
-    pushed_bytes: int
-    is_marker: bool
-
-
 class PushWindow:
     def __init__(self) -> None:
-        self.pushed_bytes = 0  # Of `_entries`.
-        self.fault_time = 0.0
+        self.forecast: deque[FileRange] = deque()  # It starts after the last range that was read or pushed.
+        self.batch: list[FileRange] = []  # The pages that were pushed since the last confirmation.
+        self.batch_bytes = 0
         self.unmatched_count = 0  # Consecutive faults outside the forecast.
-        self.forecast: deque[FileRange] = deque()  # What follows `_entries`.
-        self._entries: deque[Entry] = deque()  # Planned, and not confirmed yet.
-        self._last_range = FileRange(0, 0, 0)  # Of the last fault.
+        self._last_range = FileRange(0, 0, 0)  # Read or pushed.
+        self._fault_window = FileRange(0, 0, 0)
         self._ordered_count = self._ordered_bytes = 0
-        self._range_seconds = MARKER_INTERVAL_SECONDS  # The thread's time for each range.
-        self._batch_count = self._batch_bytes = 0  # Since the last marker.
+        self._batch_count = 0  # Without continuations.
 
-    def match_fault(self, node_id: int, offset: int, now: float) -> tuple[list[FileRange], FileRange | None]:
-        """Return the pushed ranges that now count as read, and the one that the fault is in or next to."""
-        entries, forecast = self._entries, self.forecast
-        candidates = itertools.chain(
-            (entry.range for entry in entries), itertools.islice(forecast, MAX_SKIPPED_COUNT)
-        )
-        for index, candidate in enumerate(candidates):
-            if candidate[1] - 2 * PAGESIZE < offset < candidate[2] + PAGESIZE and candidate[0] == node_id:
-                self._range_seconds += ((now - self.fault_time) / (index + 1) - self._range_seconds) / 2
-                self.fault_time, self.unmatched_count, self._last_range = now, 0, candidate
-                is_pushed = index < len(entries) and entries[index].pushed_bytes
-                return self._pass_ranges(index, candidate, offset), candidate if is_pushed else None
-        last = self._last_range
+    def add_window(self, window: FileRange, offset: int) -> None:
+        """Record the range that is read for a fault at `offset`, outside of the pushed pages."""
+        node_id, forecast, has_skipped = window.node_id, self.forecast, False
+        for index, item in enumerate(itertools.islice(forecast, MAX_SKIPPED_COUNT)):
+            if item.start - 2 * PAGESIZE < offset < item.end and item.node_id == node_id:
+                self._confirm_batch(item, has_skipped or offset > item.start + MAX_PADDING_BYTES)
+                for _ in range(index):
+                    forecast.popleft()
+                self._ordered_bytes += window.end - window.start
+                self._fault_window = window
+                self._advance_forecast(window)
+                return
+            # The pages of a range that overlaps an earlier one may be present.
+            has_skipped = has_skipped or not self._is_near_batch(item.node_id, item.start)
+        last = self._fault_window
         if (
-            last.node_id == node_id
-            and last.start <= offset < last.end + BLOCK_BYTES
-            and (entries or forecast)
+            last.start <= offset < last.end + BLOCK_BYTES
+            and last.node_id == node_id
+            and not self.unmatched_count
         ):
-            return [], None  # The last range is longer than predicted, or its pages are on their way.
-        self.fault_time = now
-        self.unmatched_count += 1
-        return self._leave_forecast(), None
-
-    def add_fault_window(self, window: FileRange) -> None:
-        """Record the range that is read for the last fault, which was not in a pushed one."""
-        self._last_range = window
-        if self.unmatched_count:
+            self._fault_window = window  # The last fault's range is longer than its window.
             return
-        self._ordered_bytes += window.end - window.start
-        while self.forecast and not self._entries:
-            node_id, start, end, _ = self.forecast[0]
-            if node_id != window.node_id or start >= window.end or end <= window.start:
-                return
-            if end > window.end + 2 * MAX_PADDING_BYTES:
-                self.forecast[0] = FileRange(node_id, window.end, end, True)
-                return
-            self.forecast.popleft()
+        self.unmatched_count += 1
+        self._last_range = self._fault_window = window
+        self.reset_confidence()
 
     def set_forecast(self, ranges: list[FileRange]) -> None:
-        """`ranges` start at a read that the agent has seen, and so before the end of this window."""
-        node_id, start, end, _ = self._entries[-1].range if self._entries else self._last_range
-        offset = end - 1 if self._entries else start + PAGESIZE
+        """`ranges` start at a read that the agent has seen, and so before the last one of this thread."""
+        node_id, start, end, _ = last = self._last_range
+        offset = min(start + PAGESIZE, end - 1)
         for index, item in enumerate(ranges):
-            if item.node_id == node_id and item.start - PAGESIZE <= offset < item.end + PAGESIZE:
-                self.forecast = deque(ranges[index + 1 :])
-                if item.end > end + 2 * MAX_PADDING_BYTES:
-                    self.forecast.appendleft(FileRange(node_id, end, item.end, True))
+            if item.start <= offset < item.end and item.node_id == node_id:
+                self.forecast = deque(ranges[index:])
+                self._advance_forecast(last)
                 return
-        if not self._entries:
+        if self.unmatched_count:
             self.forecast = deque(ranges[1:])
 
-    def plan_pushes(self, max_bytes: int, is_cached: Callable[[FileRange], bool]) -> list[FileRange]:
-        """Extend the window to at most `max_bytes` of pushed ranges, and return the pages to add for that."""
-        entries, forecast, pages = self._entries, self.forecast, []
-        max_bytes = min(max_bytes, self._ordered_bytes // LEAD_DIVISOR)
-        max_count = self._ordered_count // LEAD_DIVISOR - 1
-        max_count -= sum(not entry.range.is_continuation for entry in entries)
-        batch_count = int(MARKER_INTERVAL_SECONDS / (self._range_seconds + 1e-9))
-        batch_count = min(max(batch_count, MIN_BATCH_COUNT), MAX_BATCH_COUNT)
-        piece_bytes = min(max(max_bytes // 4, MIN_PIECE_BYTES), MAX_PIECE_BYTES)
-        while forecast and len(entries) < 2 * batch_count:
-            item = forecast[0]
-            if item.end - item.start > piece_bytes + MIN_PIECE_BYTES:
-                item = item._replace(end=(item.start + piece_bytes) & -PAGESIZE)
-            padded = add_margins(item)
-            size = padded.end - padded.start
-            max_count -= not item.is_continuation
-            is_allowed = self.pushed_bytes + size <= max_bytes and (max_count >= 0 or item.is_continuation)
-            if not (is_allowed and is_cached(item)):
-                break
-            if item.end < (end := forecast.popleft().end):
-                forecast.appendleft(FileRange(item.node_id, item.end, end, True))
-            self._batch_count += 1
-            self._batch_bytes += size
-            is_full = self._batch_count >= batch_count or self._batch_bytes > max_bytes // 2
-            if is_marker := not forecast or (is_full and (self._batch_count > 1 or size >= MIN_PIECE_BYTES)):
-                self._batch_count = self._batch_bytes = 0
-            if not is_marker:
-                pages.append(padded)
-            elif size >= MIN_PIECE_BYTES:
-                absent_start = (item.start & -PAGESIZE) + MAX_PADDING_BYTES
-                pages += [padded._replace(end=absent_start), padded._replace(start=absent_start + PAGESIZE)]
-            else:
-                size = 0
-            entries.append(Entry(item, size, is_marker))
-            self.pushed_bytes += size
-        return pages
+    def take_next_range(self, max_bytes: int, is_cached: Callable[[FileRange], bool]) -> FileRange | None:
+        """Add the next range to the batch, unless that is full. Its pages are then `batch[-1]`."""
+        if not self.forecast or self.unmatched_count:
+            return None
+        item = self.forecast[0]
+        is_long = item.end - item.start > 2 * MAX_PADDING_BYTES
+        if item.end - item.start > MAX_PIECE_BYTES + MAX_PADDING_BYTES:
+            item = item._replace(end=(item.start + MAX_PIECE_BYTES) & -PAGESIZE)
+        elif len(self.forecast) == 1 and not item.is_continuation:
+            return None  # Its fault confirms the batch.
+        pages, max_count = add_margins(item), min(self._ordered_count - WARMUP_COUNT, MAX_BATCH_COUNT)
+        batch_bytes = self.batch_bytes + pages.end - pages.start
+        if (
+            batch_bytes > min(max_bytes, self._ordered_bytes // BATCH_DIVISOR)
+            or not (self._batch_count < max_count or (item.is_continuation and (is_long or self.batch)))
+            or not is_cached(item)
+        ):
+            return None
+        if item.end < (end := self.forecast.popleft().end):
+            self.forecast.appendleft(FileRange(item.node_id, item.end, end, True))
+        self.batch.append(pages)
+        self.batch_bytes, self._last_range = batch_bytes, item
+        self._batch_count += not item.is_continuation
+        return item
 
-    def abandon_entries(self) -> tuple[list[FileRange], list[FileRange]]:
-        """Empty the window. Return the pushed ranges before the next marker, and those from it on."""
-        return self._leave_forecast(), self._remove_entries(len(self._entries))
+    def reset_confidence(self) -> None:
+        self._ordered_count = self._ordered_bytes = 0
 
-    def _pass_ranges(self, index: int, current: FileRange, offset: int) -> list[FileRange]:
-        """Advance to `current`, the range at `index` of the entries followed by the forecast."""
-        passed = list(itertools.islice(self._entries, index))
-        is_planned = index < len(self._entries)
-        has_skipped = index > len(passed) or any(entry.is_marker for entry in passed)
-        for _ in range(index - len(passed)):
-            self.forecast.popleft()
-        ranges = self._remove_entries(len(passed) + is_planned)
-        if has_skipped or (not is_planned and offset > current.start + MAX_PADDING_BYTES):
+    def take_batch(self) -> list[FileRange]:
+        batch, self.batch, self.batch_bytes, self._batch_count = self.batch, [], 0, 0
+        return batch
+
+    def _confirm_batch(self, item: FileRange, has_skipped: bool) -> None:
+        self.unmatched_count = 0
+        if has_skipped:
             self._ordered_count //= SKIP_DIVISOR
             self._ordered_bytes //= SKIP_DIVISOR
         else:
-            count = sum(not entry.range.is_continuation for entry in passed) + (not current.is_continuation)
-            self._ordered_count = min(self._ordered_count + count, MAX_ORDERED_COUNT)
-            self._ordered_bytes += sum(item.end - item.start for item in ranges)
-        return ranges
+            is_new_range = self._batch_count > 0 or not item.is_continuation
+            self._ordered_count = min(self._ordered_count + is_new_range, MAX_ORDERED_COUNT)
+            self._ordered_bytes += self.batch_bytes
+        self.take_batch()
 
-    def _leave_forecast(self) -> list[FileRange]:
-        """The thread has left the forecast somewhere before the next marker, or it will return."""
-        if self._entries or self.forecast:
-            self._ordered_count //= 2
-            self._ordered_bytes //= 2
-        markers = (index for index, entry in enumerate(self._entries) if entry.is_marker)
-        return self._remove_entries(next(markers, len(self._entries)))
+    def _is_near_batch(self, node_id: int, offset: int) -> bool:
+        return any(
+            item.start - BLOCK_BYTES < offset < item.end + BLOCK_BYTES and item.node_id == node_id
+            for item in (self._last_range, *self.batch)
+        )
 
-    def _remove_entries(self, count: int) -> list[FileRange]:
-        """Return the ranges of those that were pushed."""
-        entries = [self._entries.popleft() for _ in range(count)]
-        self.pushed_bytes -= sum(entry.pushed_bytes for entry in entries)
-        if not self._entries:
-            self._batch_count = self._batch_bytes = 0
-        return [entry.range for entry in entries if entry.pushed_bytes]
+    def _advance_forecast(self, read: FileRange) -> None:
+        """Cut `read` from the first range of the forecast, and remove the next ones that it covers."""
+        self._last_range, forecast = read, self.forecast
+        end = forecast.popleft().end
+        if end < read.end + MAX_PADDING_BYTES and not end % BLOCK_BYTES:  # The rest is probably padding.
+            end = min(end, -(-read.end & -BLOCK_BYTES))
+        if end > read.end:
+            forecast.appendleft(FileRange(read.node_id, read.end, end, True))
+        while forecast and forecast[0].node_id == read.node_id and read.start <= forecast[0].start < read.end:
+            if forecast[0].end > read.end:
+                return
+            forecast.popleft()
 
 
 def add_margins(item: FileRange) -> FileRange:
     """Add a page at each end, since offsets are known only from faults. That adds no block to count."""
     start = max(item.start - PAGESIZE, item.start & -BLOCK_BYTES)
     end = min(item.end + PAGESIZE, -(-item.end & -BLOCK_BYTES))
-    return FileRange(item.node_id, start & -PAGESIZE, -(-end & -PAGESIZE))
+    return FileRange(item.node_id, start & -PAGESIZE, -(-end & -PAGESIZE), item.is_continuation)
