@@ -134,8 +134,8 @@ def check_invariants(scheduler, budget, requests):
     assert len(disk_slots) == len(set(disk_slots) & set(range(budget.disk_slot_count)))
     assert cache.evictable.block_count == count_blocks(chunk.evictable for chunk in chunks)
     assert cache.disk_block_count == count_blocks(chunk.disk.mask & ~chunk.memory.mask for chunk in chunks)
-    assert cache.fetching_count == count_blocks(chunk.in_flight & ~chunk.disk.mask for chunk in chunks)
-    assert cache.loading_count == count_blocks(chunk.in_flight & chunk.disk.mask for chunk in chunks)
+    assert cache.fetching_count == count_blocks(chunk.in_flight & ~chunk.loading for chunk in chunks)
+    assert cache.loading_count == count_blocks(chunk.loading & chunk.disk.mask for chunk in chunks)
     assert cache.spilling_count == count_blocks(chunk.spilling for chunk in chunks)
     assert cache.frequent_count == count_blocks(chunk.frequent for chunk in chunks)
     assert all(chunk.memory.mask | chunk.disk.mask | chunk.pinned for chunk in chunks)
@@ -180,6 +180,8 @@ def test_every_request_gets_its_blocks_within_the_slots(resize_probability, seed
             scheduler.resize_memory(generator.choice([scheduler.min_slot_count, budget.memory_slot_count]))
         if resize_probability and generator.random() < resize_probability / 4:
             scheduler.truncate_disk(generator.randint(0, budget.disk_slot_count))
+        if seed % 2:  # The disk is slow at times.
+            scheduler.cache.disk_speed.record_job(4096, generator.choice([0.1, 0.1, 10]), 1)
         driver.step()
         while len(driver.requests) >= reader_count or (request_id == 149 and driver.requests):
             assert driver.pending or driver.answered, "deadlock"

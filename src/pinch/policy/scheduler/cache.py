@@ -8,6 +8,7 @@ from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.chunk_state import ChunkState
 from pinch.policy.scheduler.disk_admission import DiskAdmission
 from pinch.policy.scheduler.disk_slots import DiskSlots
+from pinch.policy.scheduler.disk_speed import DiskSpeed
 from pinch.policy.scheduler.eviction import FREQUENT, PREDICTED, RECENT, REDUNDANT, EvictionQueue
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
 from pinch.policy.scheduler.masks import (
@@ -57,6 +58,7 @@ class Cache:
         self._refetches = RefetchMeter()
         self._disk = DiskSlots(budget.disk_slot_count)
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
+        self.disk_speed = DiskSpeed()
         self._admission = DiskAdmission(budget.disk_slot_count)
         self._copies = BlockQueue()  # The blocks that are in both tiers. Evicting those needs no write.
         self._fetch_count_since_load = budget.memory_slot_count
@@ -157,7 +159,7 @@ class Cache:
     def needs_load(self, keys: range) -> bool:
         """Whether one of `keys` has yet to arrive from the disk tier."""
         chunks = ((self.get_chunk(chunk_id), mask) for chunk_id, mask in split_keys(keys))
-        return any(mask & chunk.disk.mask & (chunk.in_flight | ~chunk.memory.mask) for chunk, mask in chunks)
+        return any(mask & (chunk.loading | chunk.disk.mask & ~chunk.memory.mask) for chunk, mask in chunks)
 
     def has_read_blocks(self, keys: range) -> bool:
         """Whether all of `keys` are in memory and have been read since they came."""
@@ -171,7 +173,9 @@ class Cache:
         """Without a free slot, a victim is dropped and not spilled. Only an urgent fetch may cause that."""
         # While blocks return from disk, a dropped one would probably be fetched again.
         is_disk_reused = self._fetch_count_since_load < self.memory.slot_count
-        must_wait = is_ahead or is_load or is_disk_reused or not self.spilling_count
+        must_wait = is_ahead or (
+            not self.disk_speed.is_slow and (is_load or is_disk_reused or not self.spilling_count)
+        )
         return self.memory.free_count if self.free_target and must_wait else self.available_count
 
     def pin_blocks(self, chunk_id: int, mask: int) -> ChunkState:
@@ -254,10 +258,18 @@ class Cache:
         """Bring pinned blocks from disk to memory. `available_count` must cover them."""
         self._disk_evictable.remove_blocks(chunk.id, mask)
         self._start_transfer(DEMAND_LOAD if is_demand else PRELOAD, chunk, mask)
+        chunk.loading |= mask
         self.loading_count += mask.bit_count()
         self._fetch_count_since_load = 0
         if not is_demand:
             chunk.preloaded |= mask
+
+    def bypass_disk(self, chunk: ChunkState, mask: int) -> None:
+        """Prefetch pinned blocks from the network although they are on disk, where they stay as copies."""
+        self._disk_evictable.remove_blocks(chunk.id, mask)
+        self._start_transfer(PREFETCH, chunk, mask)
+        self.fetching_count += mask.bit_count()
+        chunk.preloaded |= mask
 
     def start_fetch(self, chunk: ChunkState, mask: int, source: SourceStatistics | None) -> None:
         """Like `start_load`, for absent blocks. `source` prefetches them, and is None for a demand."""
@@ -280,9 +292,11 @@ class Cache:
             if padding_bytes := mask.bit_count() * BLOCK_BYTES - fetched_bytes:
                 chunk.padding = 1 << mask.bit_length() - 1, padding_bytes
         chunk.in_flight ^= mask
-        if loaded := mask & chunk.disk.mask:
+        if copies := mask & chunk.disk.mask:
+            self._copies.add_blocks(chunk.id, copies)
+        if loaded := mask & chunk.loading:
+            chunk.loading ^= loaded
             self.loading_count -= loaded.bit_count()
-            self._copies.add_blocks(chunk.id, loaded)
             self._disk.record_load([], is_verified=True)
         self.fetching_count -= (mask ^ loaded).bit_count()
         if evictable := mask & ~chunk.pinned:
@@ -291,19 +305,24 @@ class Cache:
     def fail_load(self, chunk: ChunkState, mask: int) -> None:
         """The blocks count as fetches from now on, to be repeated or aborted."""
         self._disk.record_load(chunk.disk.pop_slots(mask), is_verified=False)
+        chunk.loading ^= mask
         self.loading_count -= mask.bit_count()
         self.fetching_count += mask.bit_count()
 
     def abort_fetch(self, chunk: ChunkState, mask: int) -> None:
         chunk.in_flight ^= mask
         self.fetching_count -= mask.bit_count()
-        chunk.unread &= ~mask
+        chunk.unread &= ~mask | chunk.disk.mask
         self._drop_blocks(chunk, mask)
 
     def spill_victims(self, is_future_known: Callable[[], bool]) -> None:
         """Evict ahead of need, moving the victims that may be read again to disk."""
         self.peak_slot_count = max(self.peak_slot_count, self.memory_block_count + self._disk.used_count)
         count = self.free_target - self.memory.free_count - self.spilling_count
+        if self.disk_speed.is_slow:  # A load saves a fetch now, and a spill only may.
+            count = min(
+                count, self.disk_speed.max_backlog_blocks - self.spilling_count - 2 * self.loading_count
+            )
         # A buffered disk tier serves hits too, so while it has room, only pinned blocks stay in memory.
         early_count = (
             min(self.evictable.block_count, self._count_early_spills()) if self.is_disk_buffered else 0

@@ -49,6 +49,7 @@ class ChunkState:
         "frequent",
         "id",
         "in_flight",
+        "loading",
         "memory",
         "padding",
         "pinned",
@@ -65,7 +66,8 @@ class ChunkState:
         self.id = chunk_id
         self.memory = SlotMap()  # Resident and in flight.
         self.disk = SlotMap()  # Written and being written. A loaded block keeps its disk slot as a copy.
-        self.in_flight = 0  # To memory. Those with a disk slot are loads, and the others fetches.
+        self.in_flight = 0  # To memory.
+        self.loading = 0  # In flight from disk.
         self.spilling = 0
         self.pinned = 0  # The union of `recent` and `_held`.
         self.recent = 0  # Among the last blocks read.

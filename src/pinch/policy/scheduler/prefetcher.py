@@ -8,6 +8,7 @@ leave a reserve of slots, so demand requests always make progress.
 from collections.abc import Callable
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
+from pinch.policy.scheduler.chunk_state import ChunkState
 from pinch.policy.scheduler.demands import DemandQueue
 from pinch.policy.scheduler.limit import FetchLimits
 from pinch.policy.scheduler.link import IN_FLIGHT_ROUND_TRIPS, MIN_IN_FLIGHT_BLOCKS, LinkEstimate
@@ -16,7 +17,6 @@ from pinch.policy.scheduler.plan import Plan
 from pinch.policy.scheduler.tracker import BATCH_BLOCKS, PlanTracker
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
-MAX_LOADING_BLOCKS = 256  # The disk reads further extents while the agent hashes one.
 MIN_FRAMED_WINDOW_BLOCKS = 4 * FRAME_BLOCKS  # A window of this size ends at the end of a frame.
 LEAD_LATENCY_MULTIPLE = 3
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
@@ -166,14 +166,12 @@ class Prefetcher:
             if first_bit & chunk.memory.mask:
                 cache.pin_blocks(chunk_id, mask := get_prefix(mask, chunk.memory.mask))
             elif first_bit & chunk.disk.mask:
-                max_count = min(
-                    MAX_LOADING_BLOCKS - cache.loading_count, cache.get_max_prefetch_count(True, True)
-                )
                 if not (
-                    mask := take_blocks(get_prefix(mask, chunk.disk.mask & ~chunk.memory.mask), max_count)
+                    mask := self._load_blocks(
+                        chunk, get_prefix(mask, chunk.disk.mask & ~chunk.memory.mask), is_ahead
+                    )
                 ):
                     return
-                cache.start_load(cache.pin_blocks(chunk_id, mask), mask, is_demand=False)
             else:
                 is_ahead = is_ahead or cache.in_flight_count >= sufficient_count
                 absent = self.get_fetchable_mask(chunk_id)
@@ -186,6 +184,18 @@ class Prefetcher:
                     return
             plan.pin_blocks(mask)
             count -= mask.bit_count()
+
+    def _load_blocks(self, chunk: ChunkState, mask: int, is_ahead: bool) -> int:
+        """Pin the first blocks of `mask` whose transfer can start, and return them."""
+        cache, speed = self._cache, self._cache.disk_speed
+        mask = take_blocks(mask, cache.get_max_prefetch_count(True, is_ahead))
+        load_count = speed.max_backlog_blocks - cache.loading_count
+        if mask and speed.is_slow and not is_ahead and load_count < min(mask.bit_count(), FRAME_BLOCKS):
+            mask = take_blocks(mask, FRAME_BLOCKS)
+            cache.bypass_disk(cache.pin_blocks(chunk.id, mask), mask)
+        elif mask := take_blocks(mask, load_count):
+            cache.start_load(cache.pin_blocks(chunk.id, mask), mask, is_demand=False)
+        return mask
 
     def prefetch_blocks(self, chunk_id: int, mask: int, source: SourceStatistics, is_widening: bool) -> int:
         """Pin and fetch the first blocks of `mask` that the waste limit admits, and return them."""

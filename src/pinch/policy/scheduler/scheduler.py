@@ -21,6 +21,7 @@ from pinch.policy.scheduler.tracker import BATCH_BLOCKS, NewBlocks, PlanTracker
 from pinch.policy.scheduler.waste import WasteLimit
 
 REUSE_RESERVE_MULTIPLE = 3  # Slots that retention leaves for each block in ARC's frequent list.
+DISK_LATENCY_MULTIPLE = 1.5  # A disk job is slow beyond this multiple of a fetch's latency.
 
 
 def raise_error(error: Exception) -> None:
@@ -146,6 +147,12 @@ class Scheduler:
 
     def record_transfer(self, block_count: int, start_time: float, now: float) -> None:
         self.link.record_transfer(block_count, start_time, now, self.cache.fetching_count)
+
+    def record_disk_job(self, block_count: int, seconds: float) -> None:
+        """Only a quiet cluster has the capacity to stand in for a slow disk."""
+        if self.link.spare_blocks >= BLOCKS_PER_CHUNK:
+            max_seconds = DISK_LATENCY_MULTIPLE * self.link.latency_seconds
+            self.cache.disk_speed.record_job(block_count, seconds, max_seconds)
 
     def complete_blocks(self, keys: range, fetched_bytes: int) -> bool:
         """Return whether `take_instructions` is due. `fetched_bytes` is 0 for blocks from a disk."""

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -50,6 +51,8 @@ class Simulation:
     ) -> None:
         """`earlier_runs` are the runs whose traces the cluster offers, best match first."""
         self.scheduler = Scheduler(budget)
+        self.disk_bytes_per_second = math.inf
+        self._disk_free_time = 0.0
         self._manifest = manifest
         self._budget = budget
         self._link = Link(profile)
@@ -168,14 +171,17 @@ class Simulation:
                 self._schedule(
                     arrival, partial(scheduler.record_transfer, len(instruction.slots), self._now, arrival)
                 )
-            elif isinstance(instruction, Load):
-                self._schedule(
-                    self._now + DISK_LATENCY_SECONDS, partial(scheduler.complete_load, instruction.keys, True)
+            elif isinstance(instruction, Load | Spill):
+                block_count = len(instruction.slots)
+                self._disk_free_time = max(self._disk_free_time, self._now)
+                self._disk_free_time += block_count * BLOCK_BYTES / self.disk_bytes_per_second
+                end_time = self._disk_free_time + DISK_LATENCY_SECONDS
+                complete = (
+                    scheduler.complete_load if isinstance(instruction, Load) else scheduler.complete_spill
                 )
-            elif isinstance(instruction, Spill):
                 self._schedule(
-                    self._now + DISK_LATENCY_SECONDS,
-                    partial(scheduler.complete_spill, instruction.keys, True),
+                    end_time, partial(scheduler.record_disk_job, block_count, end_time - self._now)
                 )
+                self._schedule(end_time, partial(complete, instruction.keys, True))
             else:
                 self._schedule(self._now, partial(self._end_miss, instruction.request_id))

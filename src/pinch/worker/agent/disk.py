@@ -52,7 +52,7 @@ class DiskTier:
     def start_load(self, load: Load) -> None:
         self._arena.invalidate_slots(load.slots)
         byte_count = self._table.get_byte_count(load.disk_slots)
-        end_load = functools.partial(self._end_load, load, byte_count)
+        end_load = functools.partial(self._end_load, load, byte_count, self._loop.time())
         if self._file.is_buffered:
             if digests := self._copier.read_cached_slots(load.slots, load.disk_slots, byte_count):
                 self._loop.call_soon(end_load, digests)
@@ -71,9 +71,12 @@ class DiskTier:
         if spills:
             slots = [slot for spill in spills for slot in spill.slots]
             disk_slots = [slot for spill in spills for slot in spill.disk_slots]
-            self._copier.write_slots(slots, disk_slots, functools.partial(self._end_spills, spills))
+            self._copier.write_slots(
+                slots, disk_slots, functools.partial(self._end_spills, spills, self._loop.time())
+            )
 
-    def _end_spills(self, spills: list[Spill], written_slots: set[int]) -> None:
+    def _end_spills(self, spills: list[Spill], start_time: float, written_slots: set[int]) -> None:
+        self._scheduler.record_disk_job(len(written_slots), self._loop.time() - start_time)
         arena = self._arena
         for spill in spills:
             if is_written := written_slots.issuperset(spill.disk_slots):
@@ -82,8 +85,9 @@ class DiskTier:
             self._scheduler.complete_spill(spill.keys, is_written)
         self._schedule_step()
 
-    def _end_load(self, load: Load, byte_count: int, digests: list[bytes]) -> None:
+    def _end_load(self, load: Load, byte_count: int, start_time: float, digests: list[bytes]) -> None:
         """Publish the blocks whose `digests` are those that they had when they were written."""
+        self._scheduler.record_disk_job(len(load.slots), self._loop.time() - start_time)
         expected = self._table.get_digests(load.disk_slots)
         parts = [(True, len(digests))]
         if b"".join(digests) != expected:
