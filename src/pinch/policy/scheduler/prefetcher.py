@@ -109,9 +109,8 @@ class Prefetcher:
         if not plan.is_trusted:
             return 0
         cache = self._cache
-        spare_count = (
-            cache.memory.free_count + cache.evictable.unpredicted_count - 2 * self._demands.reserve_count
-        )
+        spare_count = cache.memory.free_count + cache.evictable.unpredicted_count
+        spare_count -= max(2 * self._demands.reserve_count, cache.free_target)  # Spills keep those free.
         if spare_count <= 0:
             return 0
         share = cache.slot_count / sum(other.is_trusted for other in self._tracker.plans)
