@@ -1,7 +1,8 @@
 """Prefetch causes no fetch storm, whatever the number of readers and the round trip that load inflates."""
 
+import math
 import random
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -142,3 +143,53 @@ def test_second_pass_over_the_disk_tier_is_loaded_ahead_and_not_written_again():
     spilled_count = sum(len(call.args[0]) for call in simulation.scheduler.complete_spill.call_args_list)
     assert result.fetched_blocks == result.distinct_blocks >= spilled_count
     assert result.miss_count <= first_pass.miss_count + 10
+
+
+def simulate_passes(readers, disk_bytes_per_second=math.inf, is_quiet=True, earlier_runs=()):
+    """Return the result and the number of blocks spilled."""
+    manifest, budget = create_manifest({b"0.bin": 200 * MIB}), divide_budget(256 * MIB, 128 * MIB)
+    simulation = Simulation(manifest, budget, LinkProfile(0.02, 590e6), earlier_runs, bool(earlier_runs))
+    simulation.disk_bytes_per_second = disk_bytes_per_second
+    scheduler = simulation.scheduler
+    scheduler.link.min_round_trip_seconds, scheduler.link.is_cluster_quiet = 0.02, is_quiet
+    scheduler.complete_spill = Mock(wraps=scheduler.complete_spill)
+    result = simulation.run_readers(readers)
+    return result, sum(len(call.args[0]) for call in scheduler.complete_spill.call_args_list)
+
+
+def create_passes(bytes_per_second):
+    return 4 * [Read(b"0.bin", offset, MIB, MIB / bytes_per_second) for offset in range(0, 200 * MIB, MIB)]
+
+
+def test_only_a_quiet_cluster_stands_in_for_a_slow_disk():
+    fast, _ = simulate_passes([create_passes(300e6)])
+    quiet, _ = simulate_passes([create_passes(300e6)], 60e6)
+    busy, _ = simulate_passes([create_passes(300e6)], 60e6, is_quiet=False)
+    assert fast.fetched_blocks < 1.02 * fast.distinct_blocks
+    assert quiet.stall_seconds < busy.stall_seconds / 4
+    assert busy.fetched_blocks < quiet.fetched_blocks
+
+
+def test_slow_disk_causes_no_fetch_for_a_slower_reader():
+    first, _ = simulate_passes([create_passes(30e6)])
+    result, _ = simulate_passes([create_passes(30e6)], 125e6, earlier_runs=[first])
+    assert result.fetched_blocks == result.distinct_blocks
+
+
+def test_trusted_window_leaves_the_memory_tier_to_the_next_pass():
+    first, _ = simulate_passes([create_passes(100e6)])
+    result, spilled_count = simulate_passes([create_passes(100e6)], earlier_runs=[first])
+    assert spilled_count < result.distinct_blocks
+
+
+def test_threads_that_read_in_bursts_keep_their_plans():
+    readers = [
+        [
+            Read(b"0.bin", offset, MIB // 8, 0.00005 if offset % (8 * MIB) else 0.1 + stream / 100, stream)
+            for offset in range(48 * stream * MIB, 48 * (stream + 1) * MIB, MIB // 8)
+        ]
+        for stream in range(4)
+    ]
+    with patch.object(Scheduler, "start_plan", autospec=True, side_effect=Scheduler.start_plan) as start_plan:
+        simulate_passes(readers)
+    assert start_plan.call_count < 16

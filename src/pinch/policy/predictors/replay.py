@@ -25,7 +25,7 @@ from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.traces import LIVE_RUN_ID, Position
 from pinch.policy.scheduler.plan import TRUSTED_ACCURACY, Prediction
-from pinch.policy.scheduler.tracker import MAX_STREAM_COUNT
+from pinch.policy.scheduler.streams import MAX_STREAM_COUNT
 
 SPARE_PLAN_COUNT = 4
 HISTORY_LENGTH = 6

@@ -129,10 +129,10 @@ class Prefetcher:
 
     def _count_shared_slots(self) -> int:
         """With several readers, the last slots are for the plans whose windows are below an equal share."""
-        if len(self._tracker.streams) <= 1:
+        if len(self._tracker.streams.order) <= 1:
             return 0
         usable_count = self._cache.slot_count - self._demands.reserve_count
-        count = min(usable_count // 2, BLOCKS_PER_CHUNK * (self._tracker.stream_count - 1))
+        count = min(usable_count // 2, BLOCKS_PER_CHUNK * (self._tracker.streams.concurrent_count - 1))
         return max(count, usable_count // 6)  # A process that reads alone may be ahead of others that start.
 
     def _limit_to_share(self, plan: Plan, count: float, shared_count: int, is_behind: bool) -> float:

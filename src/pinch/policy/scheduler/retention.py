@@ -19,7 +19,7 @@ class RetentionQueue:
     def retain_chunk(self, keys: range, source: str) -> None:
         """Fetch a chunk's blocks after those of all plans, and evict them only for predicted blocks."""
         tracker = self._tracker
-        tracker.pause_idle_plans(tracker.access_index)
+        tracker.pause_idle_plans(tracker.streams.access_index)
         [(chunk_id, mask)] = split_keys(keys)
         self._cache.retained_chunk_ids.add(chunk_id)
         tracker.mark_outdated(chunk_id, mask)

@@ -56,11 +56,11 @@ class Scheduler:
 
     @property
     def access_index(self) -> int:
-        return self._tracker.access_index
+        return self._tracker.streams.access_index
 
     @property
     def stream_count(self) -> int:
-        return self._tracker.stream_count
+        return self._tracker.streams.concurrent_count
 
     @property
     def request_count(self) -> int:
@@ -125,7 +125,7 @@ class Scheduler:
         if not masks:
             return None
         cache.trim_recent()
-        self._tracker.record_access(stream)
+        self._tracker.streams.record_access(stream)
         if fetched_count:
             self._waste_limit.record_read(fetched_count, None if absent else source)
         return NewBlocks(masks, uncached_masks, uncached_count, absent > 0, on_disk > 0, fetched_count > 0)

@@ -2,17 +2,17 @@
 
 import itertools
 import math
-from collections import deque
 from typing import NamedTuple
 
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.cache import Cache
 from pinch.policy.scheduler.entries import ByteRange, RetiredBlocks
 from pinch.policy.scheduler.plan import Plan, Prediction
+from pinch.policy.scheduler.streams import MAX_STREAM_COUNT, Streams
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
 MAX_PLAN_COUNT = 32  # Besides two for each stream.
-MAX_STREAM_COUNT = 256
+MAX_GAP_MULTIPLE = 16
 MAX_IDLE_ACCESS_COUNT = 64
 PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
@@ -42,42 +42,20 @@ class PlanTracker:
         self.cache = Cache(budget, self._find_next_uses, waste_limit)
         self.plans: list[Plan] = []  # By priority.
         self.statistics: dict[str, SourceStatistics] = {}
-        self.access_index = 0
-        self.stream_count = 1  # The threads that read concurrently.
-        self.streams: list[int] = []  # Most recent first.
+        self.streams = Streams()
         self._max_object_count = budget.plan_entry_count * 2 // 3
         self._recent_count = recent_count
         self._guides: list[Plan] = []  # The plans that determine next uses.
         self._exhaustive_count = 0
         self._checked_access_index = self._paused_access_index = -1
-        self._stream_distances: deque[int] = deque([0], MAX_IDLE_ACCESS_COUNT)
-        self._recent_streams: deque[int] = deque(maxlen=MAX_IDLE_ACCESS_COUNT)
-        self._matches: dict[int, tuple[Plan, int]] = {}  # Of each stream's last read: plan and position.
         self._outdated_masks: dict[int, int] = {}  # The blocks whose next use has changed, by chunk ID.
-
-    def record_access(self, stream: int) -> None:
-        """Count the streams of the last reads, or those that have read between two reads of one stream."""
-        self.access_index += 1
-        self._matches.pop(stream, None)
-        streams = self.streams
-        distance = streams.index(stream) if stream in streams else None
-        if distance != 0:
-            streams.insert(0, stream if distance is None else streams.pop(distance))
-            if len(streams) > MAX_STREAM_COUNT:
-                self._matches.pop(streams.pop(), None)
-        if len(streams) > 1:
-            self._stream_distances.append(distance or 0)
-            self._recent_streams.append(stream)
-            # The count can rise only at the read of a stream beyond it. A decrease may be noticed late.
-            if distance is None or distance >= self.stream_count or self.access_index % 16 == 0:
-                self.stream_count = max(max(self._stream_distances) + 1, len(set(self._recent_streams)))
 
     def is_wasteful(self, source: str, max_ratio: float, free_blocks: float) -> bool:
         """Whether `source` has wasted over `free_blocks`, and `max_ratio` blocks for each that was read."""
         if max_ratio == math.inf:
             return False
         statistics = self.statistics.get(source, SourceStatistics())
-        first_index = self.access_index - PAUSE_IDLE_ACCESS_COUNT * self.stream_count
+        first_index = self.streams.access_index - PAUSE_IDLE_ACCESS_COUNT * self.streams.concurrent_count
         pinned_count = sum(
             plan.pinned_count
             for plan in self.plans
@@ -88,16 +66,16 @@ class PlanTracker:
 
     def is_future_known(self) -> bool:
         """Under a trusted plan, a block without a predicted use is not read again soon."""
-        first_index = self.access_index - PAUSE_IDLE_ACCESS_COUNT
+        first_index = self.streams.access_index - PAUSE_IDLE_ACCESS_COUNT
         return any(
             plan.is_trusted and plan.prediction.knows_reuse and plan.last_access_index >= first_index
             for plan in self._guides
         )
 
     def start_plan(self, prediction: Prediction, file_id_base: int, block_clock: int) -> Plan:
-        plan = Plan(prediction, file_id_base, self._recent_count, block_clock, self.access_index)
+        plan = Plan(prediction, file_id_base, self._recent_count, block_clock, self.streams.access_index)
         self.statistics.setdefault(prediction.source, SourceStatistics())
-        if len(self.plans) >= MAX_PLAN_COUNT + 2 * (self.stream_count - 1):
+        if len(self.plans) >= MAX_PLAN_COUNT + 2 * (self.streams.concurrent_count - 1):
             self.cancel_plan(
                 min(self.plans, key=lambda other: (other.prediction.is_persistent, other.last_access_index))
             )
@@ -112,7 +90,6 @@ class PlanTracker:
             return
         plan.is_active = False
         self.plans.remove(plan)
-        self._matches = {stream: match for stream, match in self._matches.items() if match[0] is not plan}
         self._exhaustive_count -= plan.prediction.is_exhaustive
         self.set_eviction_guide(plan, False)
         pinned_masks: dict[int, int] = {}
@@ -140,7 +117,7 @@ class PlanTracker:
     def match_plan(self, plan: Plan, blocks: NewBlocks, time: float) -> tuple[int, int, int] | None:
         """Retire the entries that a read confirms or passes. Return the counts for `Plan.record_outcome`."""
         prediction, get_uncached_mask = plan.prediction, self.cache.get_uncached_mask
-        stream_count = self.stream_count if prediction.stream is None else 1
+        stream_count = self.streams.concurrent_count if prediction.stream is None else 1
         is_pooled = stream_count > 1 and prediction.knows_reuse and prediction.is_exhaustive
         skips_hits = prediction.may_omit_hits and not is_pooled
         # A later entry of a cached block is no evidence that the reader has passed an uncached one.
@@ -151,9 +128,12 @@ class PlanTracker:
         slack = plan.end if is_pooled and plan.is_trusted else MATCH_SLACK_BLOCKS
         if not (confirmed := plan.match_blocks(blocks.masks, time, slack)):
             return None
-        self._matches.setdefault(self.streams[0], (plan, plan.matched_position))
-        plan.match_interval = self.access_index - plan.last_access_index
-        plan.last_access_index = self.access_index
+        stream = plan.last_stream = self.streams.order[0]
+        if len(plan.positions) >= MAX_STREAM_COUNT:
+            plan.positions.clear()
+        plan.positions[stream] = self.streams.access_index, plan.matched_position
+        plan.match_interval = self.streams.access_index - plan.last_access_index
+        plan.last_access_index = self.streams.access_index
         plan.is_paused = plan.is_window_full = plan.is_buffered = False
         used_count = cached_balance = wasted_count = 0
         plan.has_pinned_read = True
@@ -183,8 +163,12 @@ class PlanTracker:
 
     def list_next_ranges(self, stream: int, max_count: int) -> list[ByteRange]:
         """Return the extents of the first plan that matched the stream's last read, from that read's on."""
-        match = self._matches.get(stream)
-        return [] if match is None else match[0].list_ranges(match[1], max_count)
+        index = self.streams.last_access_indexes.get(stream)
+        plan = next(
+            (plan for plan in self.plans if stream in plan.positions and plan.positions[stream][0] == index),
+            None,
+        )
+        return [] if plan is None else plan.list_ranges(plan.positions[stream][1], max_count)
 
     def extend_plan(self, plan: Plan) -> bool:
         """Buffer the plan's next entries, and return whether it has enough."""
@@ -206,7 +190,9 @@ class PlanTracker:
             # Reuse beyond 8 times the capacity saves too little to plan for.
             length = max(length, min(paid_count, 8 * self.cache.capacity))
         # Most plans end after few matches, so a young one buffers only its window and a few entries more.
-        entry_count = plan.prediction.min_reorder_count + REORDER_COUNT_PER_STREAM * self.stream_count
+        entry_count = (
+            plan.prediction.min_reorder_count + REORDER_COUNT_PER_STREAM * self.streams.concurrent_count
+        )
         entry_count += MIN_ENTRY_COUNT + ENTRIES_PER_CONFIRMED_BLOCK * plan.confirmed_count - plan.ahead_count
         # Extending in batches is cheaper, and a long buffer loses little by it.
         if plan.head + length - plan.end < max(BATCH_BLOCKS, length // 16) or entry_count <= 0:
@@ -241,15 +227,18 @@ class PlanTracker:
                 self.cache.update_next_uses(chunk_id, self._outdated_masks.pop(chunk_id))
 
     def cancel_idle_plans(self) -> None:
-        if self.access_index < self._checked_access_index + PAUSE_IDLE_ACCESS_COUNT:
+        if self.streams.access_index < self._checked_access_index + PAUSE_IDLE_ACCESS_COUNT:
             return
-        self._checked_access_index = self.access_index
-        last_index = self.access_index - MAX_IDLE_ACCESS_COUNT
+        self._checked_access_index = self.streams.access_index
+        last_index = self.streams.access_index - MAX_IDLE_ACCESS_COUNT
         for plan in [plan for plan in self.plans if plan.last_access_index < last_index]:
             prediction = plan.prediction
             idle_limit = max(MAX_IDLE_ACCESS_COUNT, 3 * self._get_idle_limit(plan))
             idle_limit *= 4 if prediction.is_exhaustive or prediction.stream is not None else 1
-            if self.access_index - plan.last_access_index > idle_limit and not prediction.is_persistent:
+            if (
+                self.streams.access_index - plan.last_access_index > idle_limit
+                and not prediction.is_persistent
+            ):
                 self.cancel_plan(plan)
 
     def pause_idle_plans(self, access_index: int) -> None:
@@ -284,9 +273,14 @@ class PlanTracker:
     def _get_idle_limit(self, plan: Plan) -> int:
         """Return the accesses without a match after which the reader has probably left `plan`."""
         # Most threads of a large pool are idle, so only a plan's own pace shows that it takes turns.
-        return PAUSE_IDLE_ACCESS_COUNT * min(
-            self.stream_count, max(plan.match_interval, PAUSE_IDLE_ACCESS_COUNT)
+        streams = self.streams
+        limit = PAUSE_IDLE_ACCESS_COUNT * min(
+            streams.concurrent_count, max(plan.match_interval, PAUSE_IDLE_ACCESS_COUNT)
         )
+        if streams.last_access_indexes.get(plan.last_stream) == plan.last_access_index:
+            # Its reader has read nothing since, so it may be computing between two bursts.
+            return max(limit, min(int(2 * streams.max_gap), MAX_GAP_MULTIPLE * limit))
+        return limit
 
     def _find_next_uses(self, chunk_id: int, mask: int) -> list[tuple[int, int]]:
         candidates: list[tuple[int, int]] = []
