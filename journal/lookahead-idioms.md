@@ -74,16 +74,4 @@ and chunked datasets. Names resolve through the same rule as files, so numbers i
 - Dense, sorted snippets through reopened mappings are still not followed. Guesses served a probe of them at 1.37 times the local time, with 2.4 times the bytes.
 - Prediction grew by 900 lines. Nothing was ablated.
 
-## Untried, in order of expected gain
-
-1. `shuffled_hdf5_groups` stalls 6-9 s with the current scheduler, 1.4-2.2 s with the same lookahead on the older scheduler. Removing `or read.is_on_disk` in predictors/index.py
-   gave 2.7 s (one run). Guess: each disk hit replaces the forecast (`Cursor._add_pair`), and headers that are loaded 128+ steps ahead leave the memory tier.
-2. Repeat `day` alternately on a quiet machine. `cell_tuning.first` stalls 0.6-1.9 s without my changes and 0.6-4.0 s with them ("unrequested").
-3. CPU: `_check_misses` decodes up to 12 segments for each restart (4 of 15 s in `unit_waveforms`); following costs 0.1 ms for each read; index inference still
-   searches beside lookahead (1.3 s in a list of arrays). Later passes could skip segments whose containers are unchanged.
-4. Dense sorted snippets: no cursor starts (merged steps, guesses hide misses). In dense data a cursor also adopts other workers' streams by chance.
-5. ZIP and tar members by name: a decoder only needs a `GridTarget` with `names`. HDF5 groups that the analysis never lists; the B-tree walk of `list(file)` (1 s).
-6. File keys for thousands of files: resolve the key by name or rank instead of one miss for each file. More than 4 HDF5 decoders.
-7. Outer loops over `multiprocessing.Pool` tasks (`pair_correlations`: 1.9 s unpredicted). Numbers in a pool whose threads always overtake (the xfail).
-8. `Hdf5Decoder._load_table` never retries after `UnreadableError`. `Engine._transfer_models` trips its own assertion (suppressed) after a track's models are cleared.
-9. Ablate `SeriesSpace` against `JoinedSpace`, and the fitting half of index inference.
+The untried ideas are now in lookahead-families.md.
