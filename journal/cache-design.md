@@ -43,6 +43,9 @@ Slowdown, and stall in seconds. Each figure is one pass.
 - File's lead in the idioms is mostly `thread_pool_images`, where lookahead lost its track in both other builds. The cause was not found.
 - **No design made `day` faster than 70e357c.** The disk waits were a tenth of the added time, and hashing on hits costs some of that again.
 
+On the slow disk, a later build of Direct took 2.14 times the local time in `real`, with 12.6 s of stall. With fetches that never wait for a spill in progress, it took 1.88, with 11.3 s and 4% more bytes.
+That is within the noise, and was not kept.
+
 Buffered is used below 1 GiB, and Direct above. With 2 GiB, the kernel would soon evict the file. With 16 GB under cgroup v1, gigabytes of dirty pages could delay the analysis's allocations. Neither was measured.
 
 ## A pass from the disk tier
@@ -62,6 +65,7 @@ After these runs, plans' loads were limited to two threads, and demands got thei
 
 **A hung read without a bounce buffer.** A read cannot be cancelled, but its slots must be reused. It goes through a second mapping. After the timeout, that mapping gets `PROT_NONE` and the slots' pages are removed.
 The read has then either pinned pages that are no longer in the tier, or fails with EFAULT. The test covers the second case, with a pipe.
+The first was tried once by stopping the slow disk: the late read overwrote the reused slots without this, and did not with it.
 
 **Huge pages were rejected.** In a microbenchmark, they cut the first touch from 0.59 to 0.35 s and the release from 0.22 to 0.02 s for each GB of the tier, and direct I/O from 0.055 to 0.02 s/GB. Copies and hashing were unchanged.
 That is under 0.1 s/GB for a run of 12 times the tier, and a part of a pinned huge page cannot be removed.
@@ -105,7 +109,7 @@ It drops the last slots, not the least useful blocks. A stated budget is no long
 
 ## Untried, in order of expected gain
 
-1. On a disk that is slower than the link, fetch instead of loading, and drop instead of waiting for a spill. It needs the disk's measured rate in the scheduler.
+1. On a disk that is slower than the link, fetch instead of loading. It needs the disk's measured rate in the scheduler.
 2. Buffered above 1 GiB, with a bound on its dirty pages. It removed 3.5 s of disk waits from `pair_correlations`.
 3. Native asynchronous I/O for demands, which would save two wake-ups of the 1.2 ms.
 4. Fork the prediction process from the agent, so that they share the interpreter and the imports.
