@@ -41,6 +41,9 @@ READ_WINDOWS = f"""
             os.ftruncate(descriptor, len(view))
         if variant == "remap" and index % 7 == 0:
             view = memoryview(mmap.mmap(descriptor, 0, prot=mmap.PROT_READ))
+        if variant == "reopen":
+            with open(path, "rb") as file:
+                view = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
         checksum = zlib.crc32(view[offset : offset + 40_000], checksum)
         time.sleep(0.002)
     if variant == "fork":
@@ -74,7 +77,7 @@ def run_variant(cluster, tmp_path):
     return run_analysis
 
 
-@pytest.mark.parametrize("variant", ["same", "write", "truncate", "diverge", "fork", "remap"])
+@pytest.mark.parametrize("variant", ["same", "write", "truncate", "diverge", "fork", "remap", "reopen"])
 def test_rerun_with_pushed_pages_reads_the_right_bytes(run_variant, variant):
     run_variant("first")
     assert run_variant(variant)[1] > 20

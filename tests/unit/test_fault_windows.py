@@ -58,16 +58,6 @@ def test_interleaved_scans_get_large_windows():
     assert touch_pages(FaultWindows(), [pages])[0] < 500
 
 
-def test_rows_that_are_read_in_turn_get_growing_windows():
-    """Each of 384 rows of 1 MB is read in 50 pieces."""
-    pieces = [
-        range(row * 300 + start, row * 300 + start + 5) for start in range(0, 250, 5) for row in range(384)
-    ]
-    fault_ratio, page_ratio = touch_pages(FaultWindows(), pieces)
-    assert fault_ratio < 0.45
-    assert page_ratio < 1.2
-
-
 def test_reader_that_skips_pages_and_returns_for_them_gets_whole_runs():
     """A transposed copy of a volume touches every third page in each of three passes."""
     ranges = [[*pages[::3], *pages[1::3], *pages[2::3]] for pages in create_ranges(700_000)]

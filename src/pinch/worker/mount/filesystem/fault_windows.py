@@ -19,9 +19,6 @@ MAX_BACKWARD_BYTES = 128 << 10
 # Extents shorter than MIN_WINDOW_BYTES get an aligned window. It serves nearby lookups from the same block.
 ALIGNED_WINDOW_BYTES = BLOCK_BYTES // 2
 MAX_RECENT_COUNT = 16
-# The rows of a transposed array are read in turn. A fault continues such an extent only at its exact end.
-MAX_SUSPENDED_COUNT = 2048
-MAX_SUSPENDED_WINDOW_BYTES = 32 << 20  # The windows of all suspended extents together.
 # A continuation reads this share of the extent so far, which bounds the unused bytes at its end.
 CONTINUATION_SHARE = 1 / 4
 # The estimate shrinks at each new extent, and grows when one outlasts it. Both accelerate while they repeat.
@@ -39,18 +36,15 @@ class FaultExtent:
 
 class FaultWindows:
     def __init__(self) -> None:
-        self.fault_count = 0
         self._estimate_bytes: float = INITIAL_ESTIMATE_BYTES
         self._decrease, self._increase = MIN_DECREASE, MAX_CHANGE
         self._has_increased = True  # Since the last new extent.
-        self._recent: deque[FaultExtent] = deque()  # Newest first.
-        # The starts of older extents by `id(self)` and end. All copies share it, which bounds its memory.
-        self._suspended: dict[tuple[int, int], int] = {}
+        self._recent: deque[FaultExtent] = deque(maxlen=MAX_RECENT_COUNT)  # Newest first.
 
     def copy_estimate(self) -> "FaultWindows":
         """Return the state for another file, which the reader probably treats like this one."""
         windows = copy.copy(self)
-        windows.fault_count, windows._recent = 0, deque()
+        windows._recent = deque(maxlen=MAX_RECENT_COUNT)
         return windows
 
     def choose_window(self, offset: int, is_estimate_fixed: bool = False) -> tuple[FaultExtent, int, int]:
@@ -58,7 +52,6 @@ class FaultWindows:
 
         `is_estimate_fixed` is for a reader whose continuations are hidden by pushed pages.
         """
-        self.fault_count += 1
         for index, extent in enumerate(self._recent):
             if extent.start - BLOCK_BYTES < offset < extent.end + BLOCK_BYTES:
                 if offset in extent.recorded:  # The reader has overtaken the readahead.
@@ -68,8 +61,8 @@ class FaultWindows:
                     start, end = self._continue_extent(extent, offset)
                     break
         else:
-            extent, start, end = self._resume_extent(offset) or self._start_extent(offset, is_estimate_fixed)
-        self._add_recent(extent)
+            extent, start, end = self._start_extent(offset, is_estimate_fixed)
+        self._recent.appendleft(extent)
         return extent, start, end
 
     def confirm_window(self, extent: FaultExtent, start: int, end: int) -> None:
@@ -88,7 +81,8 @@ class FaultWindows:
         return FaultExtent(offset, offset, start + length), start, start + length
 
     def _continue_extent(self, extent: FaultExtent, offset: int) -> tuple[int, int]:
-        length = get_continuation_bytes(extent, MAX_WINDOW_BYTES)
+        share_bytes = (extent.end - extent.start) * CONTINUATION_SHARE
+        length = round_to_pages(min(max(share_bytes, MIN_WINDOW_BYTES), MAX_WINDOW_BYTES))
         if offset < extent.start:
             end = offset + mmap.PAGESIZE
             return max(end - min(length, MAX_BACKWARD_BYTES), 0), end
@@ -96,21 +90,6 @@ class FaultWindows:
             self._increase_estimate()
         # The skipped pages add no block, and a strided reader returns for them in its next pass.
         return extent.end, extent.estimated_end if offset < extent.estimated_end else offset + length
-
-    def _add_recent(self, extent: FaultExtent) -> None:
-        self._recent.appendleft(extent)
-        if len(self._recent) > MAX_RECENT_COUNT:
-            if len(self._suspended) >= MAX_SUSPENDED_COUNT:
-                self._suspended.clear()
-            oldest = self._recent.pop()
-            self._suspended[id(self), oldest.end] = oldest.start
-
-    def _resume_extent(self, offset: int) -> tuple[FaultExtent, int, int] | None:
-        if (start := self._suspended.pop((id(self), offset), None)) is None:
-            return None
-        extent = FaultExtent(start, offset, start)
-        max_bytes = min(MAX_SUSPENDED_WINDOW_BYTES // (len(self._suspended) + 1), MAX_WINDOW_BYTES)
-        return extent, offset, offset + get_continuation_bytes(extent, max_bytes)
 
     def _decrease_estimate(self) -> None:
         self._estimate_bytes = max(self._estimate_bytes * (1 - self._decrease), MIN_WINDOW_BYTES)
@@ -123,12 +102,6 @@ class FaultWindows:
         self._estimate_bytes = min(self._estimate_bytes * (1 + self._increase), MAX_WINDOW_BYTES)
         self._increase = min(self._increase * INCREASE_ACCELERATION, MAX_CHANGE)
         self._decrease, self._has_increased = MIN_DECREASE, True
-
-
-def get_continuation_bytes(extent: FaultExtent, max_bytes: int) -> int:
-    return round_to_pages(
-        min(max((extent.end - extent.start) * CONTINUATION_SHARE, MIN_WINDOW_BYTES), max_bytes)
-    )
 
 
 def round_to_pages(length: float) -> int:

@@ -27,8 +27,8 @@ class PageFaults:
     def __init__(
         self, reader: VersionReader, writes: WriteOperations, files: FileTable, readahead: Readahead
     ) -> None:
-        self.windows: dict[int, FaultWindows] = {}  # By node ID.
-        self.pushes = Pushes(reader, files, readahead, self.windows)
+        self._windows: dict[int, FaultWindows] = {}  # By node ID.
+        self.pushes = Pushes(reader, files, readahead, self._windows)
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
@@ -46,7 +46,7 @@ class PageFaults:
                 self._readahead.request_pages(node_id, offset, pushed.end)
                 return True
         with self._windows_lock:
-            windows = self._last_windows = self.windows.get(node_id) or self._add_file(node_id)
+            windows = self._last_windows = self._windows.get(node_id) or self._add_file(node_id)
             extent, start, end = windows.choose_window(offset, is_estimate_fixed=bool(batch))
             is_new = offset not in extent.recorded
         if node_id in self._nodes:
@@ -67,9 +67,9 @@ class PageFaults:
         return start < end
 
     def _add_file(self, node_id: int) -> FaultWindows:
-        if len(self.windows) >= MAX_MAPPED_FILE_COUNT:
-            del self.windows[next(iter(self.windows))]
-        windows = self.windows[node_id] = self._last_windows.copy_estimate()
+        if len(self._windows) >= MAX_MAPPED_FILE_COUNT:
+            del self._windows[next(iter(self._windows))]
+        windows = self._windows[node_id] = self._last_windows.copy_estimate()
         return windows
 
     def _clip_to_overlay(

@@ -153,10 +153,9 @@ class Operations:
         self._check_run()
         is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
         if node_id not in self._nodes and not is_writable:
-            # Each `mmap` of a handle with direct I/O drops the file's pages, also those of other mappings.
-            return kernel.OPEN_OUT.pack(
-                0, CACHED_FLAGS if self._reads.is_mapped(node_id) else self._open_flags
-            )
+            # Each `mmap` of a handle with direct I/O drops all of the file's pages.
+            is_pushed = any(pages.node_id == node_id for pages in self.pushes.get_batch(thread_id))
+            return kernel.OPEN_OUT.pack(0, CACHED_FLAGS if is_pushed else self._open_flags)
         self._writes.open_file(node_id, is_writable)
         # A direct write bypasses the pages of a shared mapping, whose writeback would then overwrite it.
         flags = CACHED_FLAGS if is_writable or node_id >= FIRST_CREATED_NODE_ID else self._open_flags

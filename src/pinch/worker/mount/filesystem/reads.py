@@ -21,7 +21,6 @@ from pinch.worker.mount.fuse.threads import LeaderPool
 
 MIN_LARGE_READ_BYTES = 128 << 10
 MAX_DECLINED_RANGE_COUNT = 1024
-MIN_MAPPED_FAULT_COUNT = 8
 
 ReadFile = Callable[[File, int, int, int], bytes | memoryview]  # file, offset, length, thread ID
 
@@ -48,11 +47,6 @@ class ReadOperation:
         self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)
 
-    def is_mapped(self, node_id: int) -> bool:
-        """Whether the file has had many page faults since its last large `read`."""
-        windows = self._faults.windows.get(node_id)
-        return windows is not None and windows.fault_count >= MIN_MAPPED_FAULT_COUNT
-
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         _, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
         if not flags & kernel.FUSE_READ_LOCKOWNER:
@@ -60,14 +54,11 @@ class ReadOperation:
         if node_id in self._nodes:
             return self._read_range(node_id, offset, size, thread_id, self._reader.read)
         file = self._get_file(node_id)
-        if size >= MIN_LARGE_READ_BYTES:
-            if windows := self._faults.windows.get(node_id):
-                windows.fault_count = 0
-            # Nothing else here waits, so a leader is the buffer's only user until its reply.
-            if self._threads.state.is_leader:
-                reply = self.reply_buffer.read_if_cached(file, offset, size, thread_id)
-                if reply is not None:
-                    return reply
+        # Nothing else here waits, so a leader is the buffer's only user until its reply.
+        if size >= MIN_LARGE_READ_BYTES and self._threads.state.is_leader:
+            reply = self.reply_buffer.read_if_cached(file, offset, size, thread_id)
+            if reply is not None:
+                return reply
         return self._reader.read(file, offset, size, thread_id)
 
     def _read_pages(self, node_id: int, offset: int, size: int, thread_id: int) -> bytes | memoryview:
