@@ -9,11 +9,12 @@ import pytest
 from pinch.common.config import ClientConfig
 from pinch.common.transport import connection, tls
 from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
-from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.worker.agent.early_connection import EarlyConnection, EarlyRequest
 from pinch.worker.agent.metadata_client import MetadataClient
 from tests.support.certificates import write_credentials
 
 HOST = "127.0.0.1"
+TARGET = "/?request_id=1"
 
 
 @pytest.fixture(autouse=True)
@@ -42,10 +43,11 @@ async def serve_replica(directory, authority, certificate_host=HOST):
 
 async def send_request(authority, early_address, *other_addresses):
     early_connection = EarlyConnection(ClientConfig([early_address], "", authority.certificate_pem))
+    early_connection.send_request(EarlyRequest(TARGET, "token", b"", ""))
     context = tls.create_client_context(authority.certificate_pem)
     with contextlib.closing(MetadataClient([*other_addresses, early_address], context)) as client:
         client.adopt_connection(early_connection)
-        return await client.request("GET", "/", "token", None, 30, hedge_delay=0.05)
+        return await client.request("POST", TARGET, "token", None, 30, hedge_delay=0.05)
 
 
 async def test_request_uses_the_early_connection(tmp_path, monkeypatch):
@@ -75,5 +77,6 @@ async def test_another_replica_answers_if_the_early_one_does_not(tmp_path, is_li
         replica.bind((HOST, 0))
         if is_listening:
             replica.listen()
-        async with serve_replica(tmp_path, authority) as (address, _):
+        async with serve_replica(tmp_path, authority) as (address, requests):
             assert await send_request(authority, f"{HOST}:{replica.getsockname()[1]}", address) == b"ok"
+    assert requests[0].startswith(f"POST {TARGET} ".encode())  # With the same request ID, it has one effect.

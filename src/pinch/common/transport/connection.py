@@ -24,7 +24,7 @@ import httptools
 from pinch.common.errors import UsageError
 from pinch.common.system.executor import FallbackExecutor
 from pinch.common.transport.addresses import parse_address
-from pinch.common.transport.protocol_version import SCHEME
+from pinch.common.transport.protocol_version import format_request
 from pinch.common.transport.sockets import open_socket, wait_for_socket
 from pinch.common.transport.tls import create_pinning_context, requires_tls
 
@@ -156,15 +156,12 @@ class Connection:
         handler: ResponseHandler,
         headers: str = "",
     ) -> None:
-        head = f"{method} {target} HTTP/1.1\r\nHost: {self.address}\r\nAuthorization: {SCHEME} {token}\r\n"
-        if body is not None:
-            head += f"Content-Length: {len(body)}\r\n"
         if not self.handlers:
             self.last_activity = time.monotonic()
         self.handlers.append(handler)
         if not self._unsent and self.is_connected:
             self._loop.call_soon(self._write, False)
-        self._unsent += f"{head}{headers}\r\n".encode() + (body or b"")
+        self._unsent += format_request(self.address, method, target, token, body, headers)
 
     def flush(self) -> None:
         """Send now instead of in the event loop's next iteration, which reports any error."""

@@ -37,14 +37,19 @@ class PipelinedClient:
         self._tls_context = tls_context
         self._silence_timeout_seconds = silence_timeout_seconds
         self._connections: dict[str, Connection] = {}
+        self._sent_requests: dict[tuple[str, str], tuple[Connection, BufferedResponse]] = {}
 
     def get_round_trip_seconds(self, address: str) -> float:
         """Return 0 without an established connection."""
         connection = self._connections.get(address)
         return connection.connect_seconds if connection else 0
 
-    def add_connection(self, connection: Connection) -> None:
+    def add_connection(self, connection: Connection, sent_target: str | None = None) -> None:
+        """A request for `sent_target` is on its way already, so `send_request` will only await that one."""
         self._connections[connection.address] = connection
+        if sent_target is not None:
+            connection.handlers.append(response := BufferedResponse(MAX_RESPONSE_BYTES))
+            self._sent_requests[connection.address, sent_target] = connection, response
 
     def close_connections(self, kept_addresses: Container[str] = ()) -> None:
         for address in [address for address in self._connections if address not in kept_addresses]:
@@ -54,9 +59,11 @@ class PipelinedClient:
         self, address: str, method: str, target: str, token: str, body: bytes | None = None
     ) -> bytes:
         """Return the response's body. Every failure is a PinchError. There is no timeout."""
-        response = BufferedResponse(MAX_RESPONSE_BYTES)
-        connection = self._get_connection(address)
-        connection.send(method, target, token, body, response)
+        if sent_request := self._sent_requests.pop((address, target), None):
+            connection, response = sent_request
+        else:
+            connection, response = self._get_connection(address), BufferedResponse(MAX_RESPONSE_BYTES)
+            connection.send(method, target, token, body, response)
         try:
             status, content = await response.future
         except asyncio.CancelledError:

@@ -19,6 +19,16 @@ def format_authorization(token: str) -> str:
     return f"{SCHEME} {token}"
 
 
+def format_request(
+    address: str, method: str, target: str, token: str, body: bytes | None, headers: str = ""
+) -> bytes:
+    """Return a worker's HTTP/1.1 request. Each line of `headers` ends with CRLF."""
+    head = f"{method} {target} HTTP/1.1\r\nHost: {address}\r\nAuthorization: {SCHEME} {token}\r\n"
+    if body is not None:
+        head += f"Content-Length: {len(body)}\r\n"
+    return f"{head}{headers}\r\n".encode() + (body or b"")
+
+
 def parse_authorization(authorization: str) -> str:
     """Return the token in an Authorization header's value, if that states PROTOCOL_VERSION."""
     scheme, _, token = authorization.partition(" ")

@@ -13,8 +13,7 @@ from pinch.model.placement import OWNER_PAIR, ClusterMap
 from pinch.tools.cluster.administration import call_cluster, fetch_datasets
 from pinch.tools.doctor.finding import Finding
 from pinch.worker.fetch.scaling import read_fixed_count
-from pinch.worker.fetch.sharing import read_mode, read_ports
-from pinch.worker.fetch.tier_settings import create_tier
+from pinch.worker.fetch.tier_settings import create_tier, read_mode, read_ports
 from pinch.worker.reports.formatting import format_time
 
 TIMEOUT_SECONDS = 5

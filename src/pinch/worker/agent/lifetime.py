@@ -18,7 +18,9 @@ from pinch.common.system.executor import FallbackExecutor
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
+from pinch.worker.agent.announcement import find_admitted_version, send_announcement
 from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.worker.agent.scratch import create_cache_with_timeout
 from pinch.worker.ipc.launch import Launch
 from pinch.worker.ipc.memory_access import mark_as_infrastructure
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
@@ -28,16 +30,18 @@ if TYPE_CHECKING:
 
 # Each adds a few milliseconds of imports to the ones before it.
 STAGED_MODULES = (
-    "worker.agent.scratch",
     "worker.fetch.transfer",
+    "worker.fetch.pool",
     "worker.fetch.fetcher",
-    "worker.agent.pages",
+    "policy.scheduler.cache",
     "policy.scheduler.plan",
     "policy.scheduler.scheduler",
+    "worker.agent.pages",
     "worker.agent.session",
     "worker.agent.reads",
+    "worker.agent.agent",
 )
-LOOP_ITERATIONS_PER_STAGE = 4
+LOOP_ITERATIONS_PER_STAGE = 10  # Enough for a response to reach the task that awaits it.
 
 
 class ExitEvents(NamedTuple):
@@ -73,7 +77,7 @@ def run_agent(
             os.close(os.open(marker_path, os.O_CREAT | os.O_EXCL, 0o600))
     exits = watch_owner(loop, owner, pidfds, lease, marker_path)
     loop.run_until_complete(
-        serve(launch, socket.socket(fileno=listener_descriptor), exits, lease, early_connection)
+        serve(owner, launch, socket.socket(fileno=listener_descriptor), exits, lease, early_connection)
     )
     # A thread that is blocked on a hung disk delays the exit, and others wait for these descriptors' end.
     for descriptor in (2, *([owner.fileno(), lease.supervisor_descriptor] if lease else [])):
@@ -120,6 +124,7 @@ def watch_owner(
 
 
 async def serve(
+    owner: socket.socket,
     launch: Launch,
     listener: socket.socket,
     exits: ExitEvents,
@@ -133,18 +138,24 @@ async def serve(
         if agent is not None:
             await agent.wait_for_programs()
 
+    async def announce_admission() -> None:
+        send_announcement(owner, await find_admitted_version(launch.settings, budget, admissions))
+
+    announcer = None
     async with contextlib.AsyncExitStack() as stack:
         try:
             admissions = AdmissionClient(launch.settings, launch.reference, early_connection)
             stack.push_async_callback(admissions.withdraw_unclaimed)
-            await import_modules()
-            from pinch.worker.agent.agent import Agent
-            from pinch.worker.agent.scratch import create_cache_with_timeout
-
             if lease:
                 budget, scratch_file = lease.budget, None
             else:
                 budget, scratch_file = await create_cache_with_timeout(launch.settings.budget_bytes)
+                if launch.needs_announcement:
+                    announcer = asyncio.create_task(announce_admission())
+                    stack.callback(announcer.cancel)
+                await import_modules()
+            from pinch.worker.agent.agent import Agent
+
             gc.freeze()
             gc.set_threshold(20_000)
             gc.enable()
@@ -163,6 +174,8 @@ async def serve(
         except PinchError as error:
             loop = asyncio.get_running_loop()
             loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
+        if launch.needs_announcement and not announcer:
+            send_announcement(owner, None)
         tasks = [asyncio.create_task(wait_for_run()), asyncio.create_task(exits.supervisor.wait())]
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
 

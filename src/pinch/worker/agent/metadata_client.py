@@ -35,9 +35,8 @@ class MetadataClient:
 
     def adopt_connection(self, early: EarlyConnection) -> None:
         self.addresses.sort(key=early.address.__ne__)
-        self._client.add_connection(
-            Connection(early.address, self._tls_context, get_socket=early.wait_for_socket)
-        )
+        connection = Connection(early.address, self._tls_context, get_socket=early.wait_for_socket)
+        self._client.add_connection(connection, early.request and early.request.target)
 
     def get_round_trip_seconds(self) -> float:
         return self._client.get_round_trip_seconds(self.addresses[0])
@@ -77,7 +76,7 @@ class MetadataClient:
         hedge_delay: float = HEDGE_DELAY_SECONDS,
     ) -> bytes:
         """Return the first successful response's body. All attempts together take effect at most once."""
-        if method != "GET":
+        if method != "GET" and "request_id=" not in target:
             target += f"{'&' if '?' in target else '?'}request_id={create_request_id()}"
         body = None if message is None else msgspec.msgpack.encode(message)
 

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from itertools import chain, pairwise
 
 from pinch.common.errors import FormatError
-from pinch.model.digest import ChunkReference, create_chunk_reference
+from pinch.model.digest import ChunkReference
 from pinch.model.manifest import (
     INLINE_PREFIX,
     MAX_PAGE_BYTES,
@@ -19,6 +19,7 @@ from pinch.model.manifest import (
 )
 from pinch.model.protocol import Admission
 from pinch.policy.scheduler.limit import BlockSet
+from pinch.worker.agent.admission import check_root_page
 from pinch.worker.agent.page_cache import PageCache
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.fetch.fetcher import Fetcher
@@ -81,8 +82,7 @@ class PageStore:
         self.capacity_bytes = page_cache.capacity_bytes
         self._root = admission.version.root.chunk
         self._root_data = admission.root_page
-        if create_chunk_reference(self._root_data) != self._root:
-            raise FormatError(f"the root page of {self._label} does not match the manifest digest")
+        check_root_page(admission)
         self._root_page: Page | None = None
         fetched_blocks.add_page(self._root)
         self._fetched_blocks = fetched_blocks

@@ -1,16 +1,22 @@
 """A private agent's process. Run with `python -m`, it has its owner's connection as standard input.
 
-It connects to the cluster before most of its imports, which take longer than the handshakes.
+It connects to the cluster and asks for admission before most of its imports, which take longer than both.
 """
 
 import gc
+import importlib
 import os
 import socket
 from typing import NoReturn
 
+import msgspec
+
 from pinch.common.system.signals import ignore_job_signals
 from pinch.common.system.threads import reduce_thread_address_space
-from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.model.names import parse_reference
+from pinch.model.protocol import AdmissionRequest
+from pinch.worker.agent.early_connection import ADMISSION_TARGET, EarlyConnection, EarlyRequest
+from pinch.worker.ipc.enclosing_run import EnclosingRun
 from pinch.worker.ipc.launch import Launch, receive_launch
 
 
@@ -18,13 +24,24 @@ def run_private_agent(owner_descriptor: int, early_connection: EarlyConnection |
     gc.disable()  # Until the imports are done.
     ignore_job_signals()
     owner = socket.socket(fileno=owner_descriptor)
-    received = None
-    if early_connection is None:
-        received = wait_for_launch(owner)
-        early_connection = EarlyConnection(received[0].settings.config)
+    if early_connection:
+        importlib.import_module("asyncio")  # While the owner parses its arguments.
+    launch, descriptors = wait_for_launch(owner)
+    early_connection = early_connection or EarlyConnection(launch.settings.config)
+    early_connection.send_request(create_early_request(launch))
     from pinch.worker.agent.lifetime import run_agent
 
-    run_agent(owner, *(received or wait_for_launch(owner)), early_connection=early_connection)
+    run_agent(owner, launch, descriptors, early_connection=early_connection)
+
+
+def create_early_request(launch: Launch) -> EarlyRequest | None:
+    """Return None if there is no reference, or if an enclosing run must resolve it first."""
+    settings = launch.settings
+    if launch.reference is None or settings.enclosing_run != EnclosingRun():
+        return None
+    run_id, target = os.urandom(16).hex(), f"{ADMISSION_TARGET}?request_id={os.urandom(16).hex()}"
+    request = AdmissionRequest(*parse_reference(launch.reference), run_id, settings.trace_query)
+    return EarlyRequest(target, settings.config.token, msgspec.msgpack.encode(request), run_id)
 
 
 def wait_for_launch(owner: socket.socket) -> tuple[Launch, list[int]]:

@@ -4,25 +4,20 @@ It listens on no port until a storage node invites it, which happens only when m
 """
 
 import math
-import os
-import re
 import time
 from typing import TYPE_CHECKING
 
-from pinch.common.errors import UsageError
 from pinch.model.chunk_request import (
-    ACCEPTS_CACHES,
     ACCEPTS_PEERS,
     RangeRequest,
     Redirect,
 )
+from pinch.worker.fetch.tier_settings import read_mode, read_ports
 from pinch.worker.fetch.transfer import Transfer
 
 if TYPE_CHECKING:
     from pinch.worker.fetch.peer_server import PeerServer
 
-MODES = {"all": ACCEPTS_PEERS | ACCEPTS_CACHES, "peers": ACCEPTS_PEERS, "caches": ACCEPTS_CACHES, "off": 0}
-DEFAULT_PORTS = "7500-7999"
 # After this many peers in a row have not answered, the worker does without peers for a while.
 MAX_UNREACHABLE_COUNT = 9
 MIN_PAUSE_SECONDS = 10
@@ -32,21 +27,6 @@ RATE_WINDOW_SECONDS = 1
 MIN_HOLD_LIMIT_SECONDS = 2
 MAX_HOLD_SECONDS = 60
 HOLD_SHARE = 0.5  # Of the time that the worker's fetches take to replace its memory tier.
-
-
-def read_mode() -> int:
-    name = os.environ.get("PINCH_SHARING") or "all"
-    if name not in MODES:
-        raise UsageError(f"PINCH_SHARING is {name!r}: expected one of {', '.join(MODES)}")
-    return MODES[name]
-
-
-def read_ports() -> range:
-    text = os.environ.get("PINCH_PEER_PORTS") or DEFAULT_PORTS
-    match = re.fullmatch(r"([0-9]{1,5})(?:-([0-9]{1,5}))?", text)
-    if not (match and 0 < int(match[1]) <= int(match[2] or match[1]) < 65536):
-        raise UsageError(f"PINCH_PEER_PORTS is {text!r}: expected a port, or a range such as {DEFAULT_PORTS}")
-    return range(int(match[1]), int(match[2] or match[1]) + 1)
 
 
 class Sharing:

@@ -2,7 +2,8 @@
 
 The owner sends one Launch with two descriptors: the run's listener and the owner's standard error. The agent
 lives until the owner sends None or dies. Given a third descriptor from `open_process`, that process's exit
-counts instead of the owner's. The last descriptor may be one of memory_access.py.
+counts instead of the owner's. The last descriptor may be one of memory_access.py. The agent sends nothing but
+an Announcement, if the Launch asks for one.
 """
 
 import contextlib
@@ -12,6 +13,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from pinch.model.protocol import Version
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 
@@ -35,6 +37,14 @@ class Launch(msgspec.Struct, tag=True):
     protocol_version: int = PROTOCOL_VERSION
     memory_descriptor: int | None = None  # Each process replaces the number with its own.
     script: Script | None = None
+    needs_announcement: bool = False
+
+
+class Announcement(msgspec.Struct, tag=True):
+    """Lets the launcher start the analysis while the agent is still being imported."""
+
+    agent_pid: int
+    version: Version | None  # Set if OpenVersion will not refuse `Launch.reference`. Otherwise, ask.
 
 
 class AgentHandle:
@@ -51,6 +61,13 @@ class AgentHandle:
             socket.send_fds(self.connection, [encode_packet(message)], [listener.fileno(), 2, *descriptors])
         return address
 
+    def receive_announcement(self) -> Announcement:
+        """That of an agent that has died is empty."""
+        with contextlib.suppress(ConnectionError):
+            if packet := self.connection.recv(MAX_MESSAGE_BYTES):
+                return msgspec.msgpack.decode(packet, type=Announcement)
+        return Announcement(0, None)
+
     def stop(self) -> None:
         """Return once the agent has exited, or after a timeout: a hung disk may block its threads."""
         with self.connection, contextlib.suppress(ConnectionError):
@@ -58,7 +75,8 @@ class AgentHandle:
             self.connection.send(encode_packet(None), socket.MSG_NOSIGNAL)
             self.connection.settimeout(EXIT_TIMEOUT_SECONDS)
             try:
-                self.connection.recv(1)
+                while self.connection.recv(1):  # A refused run has not read the Announcement.
+                    pass
             except TimeoutError:
                 return
         self._reap_process()

@@ -7,10 +7,15 @@ from pinch.worker.shared_agent.protocol import launch_shared_run
 
 
 def start_agent(
-    settings: AgentSettings, reference: str | None = None, memory_descriptor: int | None = None
+    settings: AgentSettings,
+    reference: str | None = None,
+    memory_descriptor: int | None = None,
+    needs_announcement: bool = False,
 ) -> tuple[AgentHandle, str]:
     """Return the agent and its address. With a `reference`, its admission overlaps the agent's start."""
-    launch = Launch(settings, reference, memory_descriptor=memory_descriptor)
+    launch = Launch(
+        settings, reference, memory_descriptor=memory_descriptor, needs_announcement=needs_announcement
+    )
     if not spare_agents and (shared := launch_shared_run(launch)):
         return shared
     child = spare_agents.pop() if spare_agents else fork_agent(settings.config)

@@ -6,8 +6,6 @@ import os
 import re
 import select
 import signal
-import socket
-import struct
 import time
 
 from pinch.common.system.notices import print_notice
@@ -28,24 +26,6 @@ SIGNAL_GRACE_SECONDS = 5  # A hang that is first seen this long after a signal s
 SLEEPING_SERVER_FACTOR = 10
 # Kernel functions, as /proc/TID/wchan names them. A server waits for its own requests in fuse_dev_do_read.
 FILE_SYSTEM_WAIT_CHANNELS = re.compile(rb"request_wait_answer|fuse_(?!dev_)|locks_|flock_")
-CREDENTIALS = struct.Struct("3i")
-
-
-class AgentProbe:
-    """Finds the process that serves an address. It is no child if the agent is shared."""
-
-    def __init__(self, address: str) -> None:
-        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
-        self._socket.connect_ex("\0" + address)
-
-    def receive_pid(self) -> int:
-        """Return the sender of the greeting, or 0. The kernel closes the descriptors that do not fit."""
-        with self._socket, contextlib.suppress(OSError):
-            for _, kind, data in self._socket.recvmsg(1, socket.CMSG_LEN(CREDENTIALS.size))[1]:
-                if kind == socket.SCM_CREDENTIALS:
-                    return int(CREDENTIALS.unpack(data)[0])
-        return 0
 
 
 def is_standard_error_blocked() -> bool:

@@ -6,6 +6,7 @@ import os
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
+from pinch.model.protocol import Version
 from pinch.worker.ipc.channel import Channel, finish_agent
 from pinch.worker.ipc.enclosing_run import (
     RUNS_VARIABLE,
@@ -14,6 +15,7 @@ from pinch.worker.ipc.enclosing_run import (
     list_enclosing_addresses,
     request_launcher_status,
 )
+from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.memory_access import MemoryBroker
 from pinch.worker.ipc.messages import (
     AGENT_ADDRESS_VARIABLE,
@@ -32,8 +34,9 @@ from pinch.worker.outputs.results import ResultsDirectory, decode_report_path
 from pinch.worker.outputs.state import format_adopt_command
 from pinch.worker.run.analysis import Analysis, AnalysisEnd, get_original_environment
 from pinch.worker.run.exit_status import RunFacts, decide_exit_status
-from pinch.worker.run.hang_detector import END_TIMEOUT_SECONDS, AgentProbe, HangDetector
+from pinch.worker.run.hang_detector import END_TIMEOUT_SECONDS, HangDetector
 from pinch.worker.run.mounts import RunMounts
+from pinch.worker.run.notifier import AgentNotifier
 from pinch.worker.run.open_files import OutputFiles
 from pinch.worker.run.plan import RunPlan, create_environment, create_placeholder_values
 from pinch.worker.run.process_tree import check_procfs, describe_processes
@@ -62,7 +65,13 @@ def check_directories(plan: RunPlan) -> None:
 
 class Launcher:
     def __init__(
-        self, plan: RunPlan, settings: AgentSettings, address: str, run_id: str, stack: contextlib.ExitStack
+        self,
+        plan: RunPlan,
+        settings: AgentSettings,
+        agent: AgentHandle,
+        address: str,
+        run_id: str,
+        stack: contextlib.ExitStack,
     ) -> None:
         """Wait for admission, and mount. `stack` releases what this acquires. Raises PinchError."""
         self._plan, self._settings, self._address = plan, settings, address
@@ -70,18 +79,30 @@ class Launcher:
         check_directories(plan)
         self._mounts = stack.enter_context(RunMounts(plan.mounts))
         self._mounts.start_servers(address, settings, run_id)
-        probe, self._channel = AgentProbe(address), Channel(address)
-        self._channel.close_descriptors()
-        agent_pid = probe.receive_pid()
-        self._versions = [
-            self._channel.call(OpenVersion(reference), OpenedVersion).version for reference in plan.references
-        ]
+        self._notifier = AgentNotifier(address)
+        announcement = agent.receive_announcement()
+        self._versions = self._open_versions(announcement.version)
         self._inputs = self._collect_inputs()
         self._results = ResultsDirectory(plan.options.results_directory, run_id, plan.options.command)
         stack.callback(self._results.close)
         self._mounts.serve_versions(self._versions, self._inputs)
         self._listener = StatusListener(address)
-        self._detector = HangDetector(agent_pid, list(self._mounts.get_connections()), settings.stall_timeout)
+        self._detector = HangDetector(
+            announcement.agent_pid, list(self._mounts.get_connections()), settings.stall_timeout
+        )
+
+    def _open_versions(self, admitted_version: Version | None) -> list[Version]:
+        references = self._plan.references
+        if admitted_version and len(references) == 1:
+            self._notifier.send_request(OpenVersion(references[0]))
+            return [admitted_version]
+        channel = self._open_channel()
+        return [channel.call(OpenVersion(reference), OpenedVersion).version for reference in references]
+
+    def _open_channel(self) -> Channel:
+        channel = Channel(self._address)
+        channel.close_descriptors()
+        return channel
 
     def _collect_inputs(self) -> dict[str, str]:
         """Return the manifest digest by label, also for an enclosing run, whose mounts the analysis sees."""
@@ -138,12 +159,11 @@ class Launcher:
 
     def _interrupt_reads(self) -> None:
         self._detector.record_signal()
-        with contextlib.suppress(UnavailableError):
-            self._channel.send(Interrupt())
+        self._notifier.send_request(Interrupt())
 
     def _has_read_failure(self) -> bool:
         try:
-            self._channel.call(GetFailure(), Done)
+            self._open_channel().call(GetFailure(), Done)
         except PinchError:
             return True
         return False

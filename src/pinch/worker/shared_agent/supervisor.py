@@ -173,7 +173,6 @@ class Supervisor:
                 match msgspec.msgpack.decode(packet, type=Request):
                     case Launch() as launch:
                         self._start_run(connection, launch, descriptors)
-                        send_reply(connection, Done())
                         return
                     case Stop(is_forced):
                         if self._runs and not is_forced:
@@ -210,6 +209,7 @@ class Supervisor:
         self._reap_agents()
 
         def main(supervisor_descriptor: int) -> None:
+            send_reply(owner, Done())  # Before the Announcement.
             os.environb.update(launch.variables)
             lane = Lane(self._store, lane_index)
             file = None if self._hung_pids else self._scratch_file
