@@ -6,7 +6,6 @@ import socket
 
 import pytest
 
-from pinch.common.config import ClientConfig
 from pinch.common.transport import connection, tls
 from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
 from pinch.worker.agent.early_connection import EarlyConnection, EarlyRequest
@@ -42,7 +41,8 @@ async def serve_replica(directory, authority, certificate_host=HOST):
 
 
 async def send_request(authority, early_address, *other_addresses):
-    early_connection = EarlyConnection(ClientConfig([early_address], "", authority.certificate_pem))
+    early_connection = EarlyConnection([early_address])
+    early_connection.start_thread(authority.certificate_pem)
     early_connection.send_request(EarlyRequest(TARGET, "token", b"", ""))
     context = tls.create_client_context(authority.certificate_pem)
     with contextlib.closing(MetadataClient([*other_addresses, early_address], context)) as client:

@@ -11,7 +11,7 @@ LAYERS = [
     "common.errors",
     "model",
     *(f"policy.{name}" for name in ("routing", "scheduler", "inference", "predictors", "simulator")),
-    *(f"common.{name}" for name in ("config", "system", "transport")),
+    *(f"common.{name}" for name in ("config_file", "config", "system", "transport")),
     *(f"worker.{name}" for name in ("ipc", "reports", "fetch", "lookahead", "agent", "shared_agent")),
     *(f"worker.{name}" for name in ("client", "outputs", "mount", "run")),
     *(f"server.{name}" for name in ("node", "storage", "cache", "metadata")),

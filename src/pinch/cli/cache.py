@@ -8,7 +8,8 @@ import click
 from msgspec.structs import replace
 
 from pinch.cli.node import NAME_ARGUMENT, validate_name
-from pinch.common.config import load_client_config, read_configuration_file
+from pinch.common.config import load_client_config
+from pinch.common.config_file import read_configuration_file
 from pinch.common.errors import AuthorizationError, UnavailableError, UsageError
 from pinch.common.system.files import report_file_errors
 from pinch.common.transport.addresses import format_address, parse_address, parse_new_address

@@ -12,6 +12,7 @@ import msgspec
 
 from pinch.cli import fail_enclosing_run, is_parent_shell
 from pinch.cli._analysis import AnalysisCommand, analysis_argument
+from pinch.common.config import convert_client_file
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
 from pinch.model.names import parse_size
@@ -25,7 +26,7 @@ from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettin
 from pinch.worker.reports.history import create_run_id, record_run
 from pinch.worker.run.plan import DEFAULT_BACKGROUND_TIMEOUT_SECONDS, RunOptions, create_plan
 from pinch.worker.run.run import launch_run
-from pinch.worker.run.spare_agent import load_config_once
+from pinch.worker.run.spare_agent import read_client_file_once
 
 
 @click.command(cls=AnalysisCommand)
@@ -154,7 +155,7 @@ def command(
         if math.isnan(stall_timeout):
             raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
         budget_bytes = None if cache_budget is None else parse_size(cache_budget)
-        config, query = load_config_once(), create_trace_query(list(analysis))
+        config, query = convert_client_file(read_client_file_once()), create_trace_query(list(analysis))
         settings = AgentSettings(
             config,
             query,

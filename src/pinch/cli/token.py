@@ -9,7 +9,8 @@ import click
 import msgspec
 
 from pinch.cli._output import print_json, print_table
-from pinch.common.config import load_client_config, read_configuration_file
+from pinch.common.config import load_client_config
+from pinch.common.config_file import read_configuration_file
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.files import report_file_errors, write_private_file
 from pinch.common.transport.client import decode_message

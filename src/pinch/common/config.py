@@ -1,11 +1,11 @@
 """The client configuration: the TOML file that $PINCH_CONFIG names."""
 
-import codecs
 import os
 from typing import Annotated
 
 import msgspec
 
+from pinch.common.config_file import ClientFile, create_file_error, read_client_file
 from pinch.common.errors import UsageError
 
 
@@ -13,14 +13,6 @@ class ClientConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     metadata_addresses: Annotated[list[str], msgspec.Meta(min_length=1)]  # host:port
     token: str
     ca_certificate: str  # PEM
-
-
-def read_configuration_file(path: str | os.PathLike[str]) -> str:
-    """Return the text of a file that an editor may have saved with a byte order mark, or as UTF-16."""
-    with open(path, "rb") as file:
-        data = file.read()
-    is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-    return data.decode("utf-16") if is_utf16 else data.removeprefix(codecs.BOM_UTF8).decode()
 
 
 def is_switch_on(variable: str) -> bool:
@@ -32,14 +24,11 @@ def is_switch_on(variable: str) -> bool:
 
 
 def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConfig:
-    if path is None:
-        if not os.environ.get("PINCH_CONFIG"):
-            raise UsageError(
-                "no cluster is configured: set PINCH_CONFIG to a cluster's client.toml "
-                "(`pinch cluster up DIRECTORY` creates one)"
-            )
-        path = os.environ["PINCH_CONFIG"]
+    return convert_client_file(read_client_file(path))
+
+
+def convert_client_file(file: ClientFile) -> ClientConfig:
     try:
-        return msgspec.toml.decode(read_configuration_file(path), type=ClientConfig)
-    except (OSError, ValueError) as error:
-        raise UsageError(f"cannot read the client configuration {path}: {error}") from None
+        return msgspec.convert(file.table, ClientConfig)
+    except ValueError as error:
+        raise create_file_error(file.path, error) from None

@@ -15,6 +15,13 @@ from pinch.common.system.threads import reduce_thread_address_space
 PROCESS_LIMIT_MESSAGE = "cannot start a process: raise `ulimit -u`, or the limit on the processes of this job"
 
 
+def reserve_standard_descriptors() -> None:
+    """A standard stream that is closed must not lend its number to a descriptor that a Child keeps."""
+    while (null_descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        pass
+    os.close(null_descriptor)
+
+
 class Child:
     """A process in its own session, so that it outlives a killed job and cleans up.
 
@@ -22,9 +29,8 @@ class Child:
     """
 
     def __init__(self, main: Callable[[int], None], *kept_descriptors: int) -> None:
-        # A standard stream that is closed must not lend its number to the connection.
-        while (null_descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
-            pass
+        reserve_standard_descriptors()
+        null_descriptor = os.open(os.devnull, os.O_RDWR)
         child_end, self.connection = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self.connection.settimeout(None)
         child_end.settimeout(None)

@@ -1,6 +1,6 @@
 """Connects to whichever address of a host answers first, as RFC 8305 describes.
 
-The agent imports this module before its first connection, so it does not import asyncio.
+`pinch run` imports this module before its first connection, so it imports neither asyncio nor msgspec.
 """
 
 import errno
@@ -40,6 +40,10 @@ class ConnectionRace:
         for connection in self._attempts.values():
             connection.close()
         self.poller.close()
+
+    @property
+    def descriptors(self) -> list[int]:
+        return [self.poller.fileno(), *self._attempts]
 
     @property
     def timeout_seconds(self) -> float | None:

@@ -5,7 +5,7 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
-from pinch.common.config import read_configuration_file
+from pinch.common.config_file import read_configuration_file
 from pinch.common.transport.certificates import create_peer_certificate
 from pinch.common.transport.server import create_response, get_claims, read_message, require_role
 from pinch.common.transport.tokens import Claims, create_token_id

@@ -5,7 +5,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from pinch.common.config import ClientConfig, read_configuration_file
+from pinch.common.config import ClientConfig
+from pinch.common.config_file import read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.machine import read_machine_id
 from pinch.common.transport.certificates import Credentials

@@ -12,7 +12,7 @@ from typing import Literal
 import msgspec
 import psutil
 
-from pinch.common.config import read_configuration_file
+from pinch.common.config_file import read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.files import write_private_file
 from pinch.server.node.settings import NodeRole

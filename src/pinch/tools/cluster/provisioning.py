@@ -13,7 +13,8 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from pinch.common.config import ClientConfig, load_client_config, read_configuration_file
+from pinch.common.config import ClientConfig, load_client_config
+from pinch.common.config_file import read_configuration_file
 from pinch.common.errors import AuthorizationError, UsageError
 from pinch.common.system.files import write_private_file
 from pinch.common.transport.addresses import format_address, parse_address, parse_new_address

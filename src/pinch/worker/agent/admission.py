@@ -47,8 +47,9 @@ class AdmissionClient:
         self._unclaimed: dict[tuple[str, str], asyncio.Task[tuple[Admission, str]]] = {}
         if first_reference is not None:
             reference = parse_reference(first_reference)
-            request = self._request_admission(*reference, early_connection and early_connection.request)
-            self.first_request = self._unclaimed[reference] = asyncio.create_task(request)
+            sent_request = early_connection.request if early_connection else None
+            self.first_request = asyncio.create_task(self._request_admission(*reference, sent_request))
+            self._unclaimed[reference] = self.first_request
 
     async def get_admission(self, name: str, version: str) -> tuple[Admission, str]:
         """Return the admission and the ID under which the run is registered."""

@@ -6,9 +6,9 @@ import os
 import socket
 import sys
 import threading
+from collections.abc import Iterator
 from typing import NamedTuple
 
-from pinch.common.config import ClientConfig
 from pinch.common.errors import UsageError
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.connection_race import ConnectionRace
@@ -29,22 +29,37 @@ class EarlyRequest(NamedTuple):
 
 
 class EarlyConnection:
-    """A thread connects at once, and then waits for `send_request`."""
+    """Call `start_thread`, `send_request` and `wait_for_socket`, in that order."""
 
-    def __init__(self, config: ClientConfig) -> None:
-        addresses = config.metadata_addresses
+    def __init__(self, addresses: list[str]) -> None:
         self.address = addresses[int.from_bytes(os.urandom(4)) % len(addresses)]
         self.request: EarlyRequest | None = None
         self._is_request_known = threading.Event()
-        self._ca_certificate = config.ca_certificate
+        self._race: ConnectionRace | None = None
         self._result: socket.socket | Exception = OSError("not connected")
+
+    @contextlib.contextmanager
+    def connect_before_fork(self) -> Iterator[list[int]]:
+        """Start the TCP handshake without a thread, and yield the descriptors that the child must keep.
+
+        A host name is left to the thread, since its lookup may block.
+        """
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(OSError, ValueError, UsageError):
+                race = stack.enter_context(self._create_race(socket.AI_NUMERICHOST))
+                race.advance()
+                self._race = race
+            yield self._race.descriptors if self._race else []
+
+    def start_thread(self, ca_certificate: str) -> None:
+        self._ca_certificate = ca_certificate
         self._thread = threading.Thread(target=self._connect, daemon=True)
         with contextlib.suppress(RuntimeError):  # The limit on processes has been reached.
             self._thread.start()
         importlib.import_module("pinch.common.transport.tls")  # During the TCP handshake.
 
     def send_request(self, request: EarlyRequest | None) -> None:
-        """Call this once, before `wait_for_socket`. It does not block."""
+        """The thread sends it after the handshakes."""
         self.request = request
         self._is_request_known.set()
 
@@ -58,13 +73,17 @@ class EarlyConnection:
             raise self._result
         return self._result
 
+    def _create_race(self, flags: int = 0) -> ConnectionRace:
+        host, port = parse_address(self.address)
+        # As bytes, the ASCII host needs no import of the IDNA codec.
+        return ConnectionRace(socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM, flags=flags))
+
     def _connect(self) -> None:
         default_interval_seconds = sys.getswitchinterval()
         sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
         try:
-            host, port = parse_address(self.address)
-            # As bytes, the ASCII host needs no import of the IDNA codec.
-            with ConnectionRace(socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)) as race:
+            host = parse_address(self.address)[0]
+            with self._race or self._create_race() as race:
                 while (connection := race.advance()) is None:
                     race.poller.poll(race.timeout_seconds)
             connection.setblocking(True)

@@ -27,7 +27,9 @@ def run_private_agent(owner_descriptor: int, early_connection: EarlyConnection |
     if early_connection:
         importlib.import_module("asyncio")  # While the owner parses its arguments.
     launch, descriptors = wait_for_launch(owner)
-    early_connection = early_connection or EarlyConnection(launch.settings.config)
+    if early_connection is None:
+        early_connection = EarlyConnection(launch.settings.config.metadata_addresses)
+        early_connection.start_thread(launch.settings.config.ca_certificate)
     early_connection.send_request(create_early_request(launch))
     from pinch.worker.agent.lifetime import run_agent
 

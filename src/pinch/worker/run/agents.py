@@ -1,5 +1,6 @@
 """Starts a run's agent, or joins the shared one."""
 
+from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.run.spare_agent import fork_agent, spare_agents
@@ -18,6 +19,11 @@ def start_agent(
     )
     if not spare_agents and (shared := launch_shared_run(launch)):
         return shared
-    child = spare_agents.pop() if spare_agents else fork_agent(settings.config)
+    config = settings.config
+    child = (
+        spare_agents.pop()
+        if spare_agents
+        else fork_agent(EarlyConnection(config.metadata_addresses), config.ca_certificate)
+    )
     agent = AgentHandle(child.connection, child.stop)
     return agent, agent.launch(launch)

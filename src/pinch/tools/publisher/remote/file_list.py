@@ -2,7 +2,7 @@
 
 import os
 
-from pinch.common.config import read_configuration_file
+from pinch.common.config_file import read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.tools.publisher.exclusions import iterate_ancestors
 
