@@ -77,6 +77,10 @@ class SourcePool:
         self._connections[source] = source.connection
         return source.connection
 
+    def adopt_connection(self, connection: Connection) -> None:
+        source = self.get_source(connection.address)
+        source.connection = self._connections[source] = connection
+
     def open_permanent_connections(self, addresses: list[str]) -> list[Connection]:
         """These are not closed for being idle."""
         sources = list(map(self.get_source, addresses))

@@ -16,6 +16,7 @@ from pinch.common.errors import (
     UsageError,
 )
 from pinch.common.system.notices import print_notice
+from pinch.common.transport.connection import Connection
 from pinch.common.transport.failover import NoResponseError
 from pinch.common.transport.tls import create_client_context
 from pinch.model.digest import create_chunk_reference
@@ -24,6 +25,7 @@ from pinch.model.names import LATEST_TAG, parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest
 from pinch.worker.agent.early_connection import ADMISSION_TARGET, EarlyConnection, EarlyRequest
 from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS, MetadataClient
+from pinch.worker.fetch.tier_settings import create_tier, read_site
 from pinch.worker.ipc.enclosing_run import EnclosingRun, PinnedReference
 from pinch.worker.ipc.settings import AgentSettings
 
@@ -44,6 +46,7 @@ class AdmissionClient:
         if early_connection is not None:
             self.metadata.adopt_connection(early_connection)
         self._settings = settings
+        self._node_connections: list[Connection] = []
         self._unclaimed: dict[tuple[str, str], asyncio.Task[tuple[Admission, str]]] = {}
         if first_reference is not None:
             reference = parse_reference(first_reference)
@@ -55,6 +58,17 @@ class AdmissionClient:
         """Return the admission and the ID under which the run is registered."""
         task = self._unclaimed.pop((name, version), None)
         return await (task or self._request_admission(name, version))
+
+    def open_node_connections(self, admission: Admission) -> None:
+        """Start the handshakes of `Fetcher.open_connections` before the fetcher is imported."""
+        tier = create_tier()
+        tier.site_addresses = admission.cache_addresses.get(read_site(), [])
+        addresses = dict.fromkeys(tier.list_warm_addresses(admission.cluster_map))
+        self._node_connections = [Connection(item, self.tls_context, is_bulk=True) for item in addresses]
+
+    def take_node_connections(self) -> list[Connection]:
+        connections, self._node_connections = self._node_connections, []
+        return connections
 
     async def withdraw_unclaimed(self) -> None:
         """End the registration of a run that was refused locally or never opened its version."""

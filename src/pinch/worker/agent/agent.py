@@ -407,7 +407,9 @@ class Agent:
         services.fetcher.set_cache_nodes(admission.cache_addresses)
         services.fetcher.tier.round_trip_seconds = services.metadata.get_round_trip_seconds()
         # The reply and the TCP handshakes precede the predictors' imports.
-        connections = services.fetcher.open_connections(session.cluster_map)
+        connections = services.fetcher.open_connections(
+            session.cluster_map, self._admissions.take_node_connections()
+        )
         self._loop.call_soon(self._start_session, session, admission, connections)
         return session
 

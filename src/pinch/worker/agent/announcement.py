@@ -10,7 +10,7 @@ import os
 import socket
 
 from pinch.common.errors import PinchError
-from pinch.model.protocol import Version
+from pinch.model.protocol import Admission, Version
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.admission import AdmissionClient, check_root_page
@@ -22,9 +22,10 @@ from pinch.worker.ipc.messages import encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 
 
-async def find_admitted_version(
+async def find_certain_admission(
     settings: AgentSettings, budget: Budget, admissions: AdmissionClient
-) -> Version | None:
+) -> Admission | None:
+    """Return the admission of the first reference, unless the run may be refused."""
     try:
         for read_variable in (read_fixed_count, read_mode, read_ports, create_tier):
             read_variable()
@@ -35,7 +36,7 @@ async def find_admitted_version(
     except PinchError:
         return None
     comparison = admission.traces, settings.trace_query, settings.inputs, version.number, limit_bytes
-    return None if list_exceeding_traces(*comparison) else version
+    return None if list_exceeding_traces(*comparison) else admission
 
 
 def send_announcement(owner: socket.socket, version: Version | None) -> None:

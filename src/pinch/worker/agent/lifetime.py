@@ -18,7 +18,7 @@ from pinch.common.system.executor import FallbackExecutor
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
-from pinch.worker.agent.announcement import find_admitted_version, send_announcement
+from pinch.worker.agent.announcement import find_certain_admission, send_announcement
 from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.agent.scratch import create_cache_with_timeout
 from pinch.worker.ipc.launch import Launch
@@ -139,7 +139,10 @@ async def serve(
             await agent.wait_for_programs()
 
     async def announce_admission() -> None:
-        send_announcement(owner, await find_admitted_version(launch.settings, budget, admissions))
+        admission = await find_certain_admission(launch.settings, budget, admissions)
+        send_announcement(owner, admission.version if admission else None)
+        if admission:
+            admissions.open_node_connections(admission)
 
     announcer = None
     async with contextlib.AsyncExitStack() as stack:

@@ -5,7 +5,7 @@ import functools
 import math
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from pinch.common.errors import REVOKED_TOKEN_MESSAGE
@@ -82,8 +82,12 @@ class Fetcher:
         self._check_time: float | None = None
         self.progress_time = 0.0  # When a block was last verified.
 
-    def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
+    def open_connections(
+        self, cluster_map: ClusterMap, opened: Iterable[Connection] = ()
+    ) -> list[Connection]:
         """Connect to the caches, or to every node of a small cluster, while the analysis starts."""
+        for connection in opened:
+            self._sources.adopt_connection(connection)
         return self._sources.open_permanent_connections(self.tier.list_warm_addresses(cluster_map))
 
     def set_cache_nodes(self, addresses_by_site: dict[str, list[str]]) -> None:
