@@ -2,7 +2,6 @@
 
 import errno
 import functools
-import mmap
 import os
 import stat
 
@@ -19,7 +18,6 @@ from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.listings import Listings
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.reads import ReadOperation
-from pinch.worker.mount.filesystem.replies import MAX_READ_BYTES
 from pinch.worker.mount.filesystem.writes import (
     CACHED_FLAGS,
     COUNTED_HANDLE,
@@ -30,10 +28,6 @@ from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
 from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID
-
-MAX_WRITE_BYTES = 256 << 10
-# The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.
-READAHEAD_BYTES = 32 << 10
 
 
 class Operations:
@@ -46,22 +40,24 @@ class Operations:
         files: FileTable,
         threads: LeaderPool,
         readahead: Readahead,
-        allows_direct_io: bool,
+        negotiated_flags: int,
     ) -> None:
         self._reader = reader
         self._ctime_ns = get_version_ctime(reader.version)
         self._writes = writes
         self._nodes = writes.overlay.nodes
-        self._allows_direct_io = allows_direct_io
-        self._open_flags = CACHED_FLAGS
+        uses_direct_io = bool(negotiated_flags & kernel.FUSE_DIRECT_IO_ALLOW_MMAP)
+        self._open_flags = CACHED_FLAGS | uses_direct_io * kernel.FOPEN_DIRECT_IO
         self._reads = ReadOperation(reader, writes, files, threads, readahead)
+        self._reads.handles_page_faults = uses_direct_io
+        # A sandbox's kernel without readahead may send a process's own read as if it were the page cache's.
+        self._reads.may_decline_readahead = bool(negotiated_flags & kernel.FUSE_ASYNC_READ)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
         self.pushes = self._reads.pushes
         self._files = files
         listings = Listings(reader, self._nodes, files, self._check_run)
         self.table: dict[int, Operation] = {
             **writes.table,
-            Opcode.INIT: self._initialize,
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
             Opcode.READLINK: self._read_link,
@@ -81,42 +77,6 @@ class Operations:
 
     def _check_run(self) -> None:
         self._reader.client.check_run()
-
-    def _initialize(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        _, minor, max_readahead, offered = kernel.INIT_IN.unpack_from(arguments)
-        if offered & kernel.FUSE_INIT_EXT:
-            offered |= kernel.INIT_FLAGS2.unpack_from(arguments, kernel.INIT_IN.size)[0] << 32
-        flags = (
-            kernel.FUSE_ASYNC_READ
-            | kernel.FUSE_ASYNC_DIO  # The reads of libaio and io_uring overlap.
-            | kernel.FUSE_BIG_WRITES
-            | kernel.FUSE_PARALLEL_DIROPS
-            | kernel.FUSE_MAX_PAGES
-            | kernel.FUSE_INIT_EXT
-        )
-        flags |= kernel.FUSE_DO_READDIRPLUS  # For all of a listing, which saves a LOOKUP for each file.
-        # Direct I/O keeps a second copy of the data out of the page cache and shows every read as it is.
-        # Before Linux 6.6 it rules out shared mappings, so those kernels get buffered reads.
-        if self._allows_direct_io and offered & kernel.FUSE_DIRECT_IO_ALLOW_MMAP:
-            flags |= kernel.FUSE_DIRECT_IO_ALLOW_MMAP
-            self._open_flags |= kernel.FOPEN_DIRECT_IO
-            self._reads.handles_page_faults = True
-        flags &= offered
-        # A sandbox's kernel without readahead may send a process's own read as if it were the page cache's.
-        self._reads.may_decline_readahead = bool(flags & kernel.FUSE_ASYNC_READ)
-        return kernel.INIT_OUT.pack(
-            kernel.MAJOR_VERSION,
-            min(minor, kernel.MINOR_VERSION),
-            0 if self._reads.handles_page_faults else min(max_readahead, READAHEAD_BYTES),
-            flags & 0xFFFFFFFF,
-            64,
-            48,
-            MAX_WRITE_BYTES,
-            1,
-            MAX_READ_BYTES // mmap.PAGESIZE,
-            0,
-            flags >> 32,
-        )
 
     def _look_up(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._check_run()

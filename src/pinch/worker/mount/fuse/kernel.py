@@ -1,5 +1,7 @@
 """The FUSE wire format, from the kernel's include/uapi/linux/fuse.h."""
 
+import errno
+import os
 import struct
 from collections.abc import Callable
 from enum import IntEnum
@@ -118,3 +120,13 @@ class Opcode(IntEnum):
 
 
 UNANSWERED_OPCODES = frozenset({Opcode.FORGET, Opcode.BATCH_FORGET, Opcode.INTERRUPT})
+
+
+def send_reply(descriptor: int, unique: int, payload: bytes | memoryview, error_number: int = 0) -> None:
+    try:
+        os.writev(
+            descriptor, (OUT_HEADER.pack(OUT_HEADER.size + len(payload), -error_number, unique), payload)
+        )
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
+            raise
