@@ -58,6 +58,13 @@ def test_interleaved_scans_get_large_windows():
     assert touch_pages(FaultWindows(), [pages])[0] < 500
 
 
+def test_rows_that_are_read_in_turn_get_about_one_fault_for_each_block():
+    starts = [row * 300 + start for start in range(0, 250, 2) for row in range(384)]
+    fault_ratio, page_ratio = touch_pages(FaultWindows(), [range(start, start + 2) for start in starts])
+    assert fault_ratio * len(starts) < 1.5 * 384 * 250 / 16
+    assert page_ratio < 1.1
+
+
 def test_reader_that_skips_pages_and_returns_for_them_gets_whole_runs():
     """A transposed copy of a volume touches every third page in each of three passes."""
     ranges = [[*pages[::3], *pages[1::3], *pages[2::3]] for pages in create_ranges(700_000)]
