@@ -104,8 +104,11 @@ The wait used to restart with each repaired group, so it could last for hours wi
 Each lost race derived the manifest again, downloaded all versions, and backed off. Of 256 concurrent appends, 19 committed in 100 s on 2 cores.
 
 A publisher now takes a lease from a queue in the replica's memory before its last derivation. The transaction's comparison is unchanged, so the queue needs no durability and no agreement among replicas.
-A waiter whose connection has closed is skipped. A lease lasts 1 s, so that is what a killed or paused holder costs. A publisher that loses a race asks for twice its attempt's time more, up to 60 s,
+A waiter whose connection has closed, or that has stopped polling, is skipped: at first 52 paused waiters each got the lease, and delayed the next append by 39 s. A lease lasts 1 s, so that is what a killed or paused holder costs. A publisher that loses a race asks for twice its attempt's time more, up to 60 s,
 so that small appends cannot starve a large one. Renewals were not built: a long derivation blocks the event loop that would send them. Only new versions are downloaded, under a digest of the known ones.
+
+**The queue widened an old window.** A confirmation counted for as long as the epoch stayed, so suspended appends committed with one copy after a node had restarted empty, and after the status had named a lost chunk.
+A commit now states its confirmation's age. The replica refuses it if a node has since gone silent or gained a damaged group, or if an audit has found new damage, and the publisher confirms everything again.
 
 `python -m benchmarks.cluster.concurrent_appends DIRECTORY 16 64 256`, 32 cores at a load of 30 to 75, ext4, 3 replicas:
 

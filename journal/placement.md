@@ -66,6 +66,7 @@ and groups move from the fullest node to any that stays less full, until none ca
 | Free space or size | Size. Free space changes with every publish and every move, so the weights would chase their own effect. `capacity_bytes` covers a disk with other files |
 | Several nodes on one disk | They divide it. A capacity is not updated while another node of the machine is silent, since that may share the disk, and device numbers change in a reboot |
 | An added node that has not started | It gets no group until it reports. With an average share first, a small disk would return groups to other nodes than they came from |
+| Nodes of one host that start one by one | Unstarted ones count as sharing the disk. Without that, the first got the whole disk's share, and 5,021 chunks were copied where 2,426 sufficed |
 | An earlier cluster | Its members have no capacity, and get one only when a node is added, one is stated or a disk is 70% full |
 | When homes are balanced | Only when a partition, a capacity or the set of candidates has changed. The old balancer never evened out the nodes of a domain that had more than half of them, so the first death after an upgrade would have moved data |
 

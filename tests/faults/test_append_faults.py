@@ -1,5 +1,6 @@
 """The first promise covers the chunks and manifest pages that a version inherits."""
 
+import concurrent.futures
 import itertools
 import json
 import shutil
@@ -75,6 +76,41 @@ def test_append_waits_only_for_the_repair_of_the_chunks_that_it_inherits(create_
     version = cluster.list_versions("study")[-1]
     assert count_replicas(cluster, version, list_chunks(cluster, version), ["storage-0"]) == {2}
     assert cluster.get_status().under_replicated_group_count
+
+
+def run_before_commit(action):
+    """Return a check_commit that stands for a long wait in the queue, during which `action` happens."""
+    actions = [action]
+    return lambda: actions and concurrent.futures.ThreadPoolExecutor().submit(actions.pop()).result()
+
+
+def test_loss_that_is_found_after_the_audit_refuses_the_commit(create_cluster):
+    cluster = create_cluster(2)
+    base = cluster.publish_files(FILES, "study")
+
+    def lose_chunk():
+        digest = create_chunk_reference(FILES["file-00007"]).digest
+        for (path,) in cluster.find_chunk_files(base.dataset_id, digest).values():
+            path.unlink()
+        assert "file-00007" in cluster.run_pinch("cluster", "status", "--check", check=False).stdout
+
+    with pytest.raises(ChunkUnavailableError, match="file-00007"):
+        options = {"derivation": Derivation(), "check_commit": run_before_commit(lose_chunk)}
+        cluster.publish_files({"new": b"new"}, "study", **options)
+    assert len(cluster.list_versions("study")) == 1
+
+
+def test_chunks_are_confirmed_again_if_a_disk_is_emptied_before_the_commit(create_cluster):
+    cluster = create_cluster(2, repair_bytes_per_second=1)
+
+    def empty_disk():
+        cluster.kill_nodes("storage-0")
+        replace_disk(cluster, "storage-0")
+        cluster.start_node("storage-0")
+        wait_for_node_state(cluster, "storage-0", "reconciling")
+
+    version = cluster.publish_files(FILES, check_commit=run_before_commit(empty_disk))
+    assert count_replicas(cluster, version, list_chunks(cluster, version)) == {2}
 
 
 def test_lost_chunk_is_not_inherited(create_cluster, tmp_path):

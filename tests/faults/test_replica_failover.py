@@ -170,7 +170,7 @@ async def test_commit_waits_for_a_silent_replica_only_while_it_must():
         return b""
 
     http = SimpleNamespace(send_request=send_request)
-    endpoints = DatasetEndpoints(None, None, None, http, ["first", "second", "silent"])
+    endpoints = DatasetEndpoints(None, None, None, http, ["first", "second", "silent"], None)
     guard = RequestGuard(None, "", lambda: bool(is_abandoned))
     async with asyncio.timeout(TIMEOUT_SECONDS):
         task = asyncio.create_task(endpoints._replicate_manifest(None, guard, "0" * 32))

@@ -102,3 +102,15 @@ def test_nodes_divide_their_file_system_and_neither_a_restart_nor_a_small_change
     assert report_devices(members, [1]) == members
     assert report_devices(members, [1, 1, 2], TEBIBYTE * 95 // 100) == members
     assert report_devices(members, [1, 1, 2], 2 * TEBIBYTE)[2].capacity_mebibytes == 1 << 21
+
+
+def test_first_node_of_a_new_machine_gets_no_more_than_its_final_share():
+    members = [
+        replace(create_member(index, capacity=-1), address=f"new:{7410 + index}") for index in range(4)
+    ]
+    for started_count in range(1, 5):
+        heartbeats = {
+            item.name: create_heartbeat(TEBIBYTE, machine_id="new") for item in members[:started_count]
+        }
+        members = update_capacities(members, heartbeats)
+        assert [item.capacity_mebibytes for item in members[:started_count]] == [1 << 18] * started_count

@@ -43,11 +43,19 @@ def _measure_capacities(members: list[Member], heartbeats: Mapping[str, Heartbea
     silent_machine_ids = {member.machine_id for member in members if member.name not in heartbeats}
     reports = [(member, item) for member in members if (item := heartbeats.get(member.name))]
     node_counts = Counter((item.machine_id, item.device_number) for _, item in reports)
+    # The first node of a new machine must not get the share of a disk on which others are about to start.
+    unstarted_counts = Counter(
+        member.host
+        for member in members
+        if member.capacity_mebibytes == UNREPORTED_CAPACITY and member.name not in heartbeats
+    )
     capacities = {}
     for member, item in reports:
         if item.capacity_bytes or member.capacity_mebibytes <= 0 or item.machine_id not in silent_machine_ids:
-            size = item.capacity_bytes or item.disk_bytes // node_counts[item.machine_id, item.device_number]
-            capacities[member.name] = max(size >> 20, 1)
+            unstarted_count = 0 if item.capacity_bytes else unstarted_counts[member.host]
+            node_count = node_counts[item.machine_id, item.device_number] + unstarted_count
+            capacity = (item.capacity_bytes or item.disk_bytes // node_count) >> 20
+            capacities[member.name] = max(capacity, member.capacity_mebibytes if unstarted_count else 1, 1)
     return capacities
 
 

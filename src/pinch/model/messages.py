@@ -19,7 +19,7 @@ MAX_REFERENCE_COUNT = 8192
 MAX_VERIFICATION_BYTES = 16 * CHUNK_BYTES
 MAX_DAMAGED_PATH_COUNT = 100  # For each version and kind of damage.
 MAX_REQUESTED_PATH_COUNT = 1_000_000  # Likewise, if a publisher asks for more.
-LEASE_POLL_SECONDS = 5  # The longest wait of one request for the lease on a dataset's next commit.
+LEASE_POLL_SECONDS = 2  # The longest wait of one request for the lease on a dataset's next commit.
 
 Role = Literal["read", "publish", "admin", "node", "metrics"]
 DatasetRole = Literal["read", "publish"]
@@ -211,6 +211,7 @@ class CommitRequest(msgspec.Struct, frozen=True):
     message: Annotated[str, msgspec.Meta(max_length=MAX_MESSAGE_CHARACTERS)] = ""
     author: str = ""  # The replica sets it.
     seal: Seal | None = None  # The version has that batch of the study's results.
+    confirmation_age_seconds: float = 0  # Since the publisher last confirmed all chunks, inherited ones too.
 
 
 class AttemptEnd(msgspec.Struct, frozen=True):

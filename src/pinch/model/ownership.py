@@ -33,6 +33,10 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     is_avoided: bool = False  # A publisher has found it slow or unreachable. It is bypassed like a full one.
 
     @property
+    def host(self) -> str:
+        return self.address.rpartition(":")[0].lower().rstrip(".")
+
+    @property
     def is_bypassed(self) -> bool:
         return self.is_full or self.is_avoided
 

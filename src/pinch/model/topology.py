@@ -9,7 +9,7 @@ from pinch.model.ownership import REPLICA_COUNT, Group, Member
 EARLIEST_MOVE_EPOCH = 2  # The placement of epoch 1 has no sources.
 _KEY_FUNCTIONS: dict[str, Callable[[Member], str]] = {
     "machine": lambda member: member.machine_id,
-    "host": lambda member: member.address.rpartition(":")[0].lower().rstrip("."),
+    "host": lambda member: member.host,
     "domain": lambda member: member.failure_domain,
 }
 # What two replicas must not have in common, strictest first. The last two apply to a cluster on one machine.

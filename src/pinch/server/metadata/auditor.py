@@ -73,6 +73,7 @@ class _DatasetState:
     is_complete: bool = False
     lost_prefixes: Prefixes = field(default_factory=lambda: np.empty(0, np.uint64))
     single_copy_count: int = 0
+    damaged_at: float = -math.inf  # Monotonic: when an audit last found more damage than the one before.
     repairs: dict[Member, list[bytes]] = field(default_factory=dict)  # A digest prefix for each group.
     repair_time: float = math.inf
     damaged_groups: frozenset[int] = frozenset()
@@ -139,6 +140,10 @@ class Auditor:
             if error := task.result():
                 raise UnavailableError(f"cannot audit {dataset.name!r}: {error}")
         return request.result
+
+    def get_damage_time(self, dataset_id: str) -> float:
+        """Return the monotonic time at which an audit last found new damage in the dataset."""
+        return self._states[dataset_id].damaged_at if dataset_id in self._states else -math.inf
 
     def _get_state(self, dataset: DatasetSnapshot) -> _DatasetState:
         if (dataset_id := dataset.record.dataset_id) not in self._states:
@@ -300,7 +305,13 @@ class Auditor:
             row.summary.version: row for row in await state.index.describe_damage(versions, counts)
         }
         single_copies = prefixes[counts == 1]
-        state.lost_prefixes, state.single_copy_count = prefixes[counts == 0], len(single_copies)
+        lost_prefixes = prefixes[counts == 0]
+        if (
+            len(single_copies) > state.single_copy_count
+            or not np.isin(lost_prefixes, state.lost_prefixes).all()
+        ):
+            state.damaged_at = time.monotonic()
+        state.lost_prefixes, state.single_copy_count = lost_prefixes, len(single_copies)
         group_indexes, first_indexes = await asyncio.to_thread(
             lambda: np.unique(get_group_indexes(single_copies, len(placement.groups)), return_index=True)
         )

@@ -121,7 +121,7 @@ class ClusterEndpoints:
         address = placement.members[placement.member_indexes[name]].address
         # The first request is a probe. A paused node would apply the report when it resumes.
         for body in (0, min(seconds, MAX_AVOIDANCE_SECONDS)):
-            await self._http.send_request(address, "PUT", "/v1/avoidance", body, timeout_seconds=1)
+            await self._http.send_request(address, "PUT", "/v1/avoidance", body, timeout_seconds=5)
         logger.warning("%s is slow or unreachable for a publisher", name, extra={"requester": claims.subject})
         return create_response()
 

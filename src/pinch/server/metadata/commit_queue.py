@@ -17,6 +17,7 @@ MAX_LEASE_SECONDS = 60
 class _Waiter:
     is_connected: Callable[[], bool]
     lease_seconds: float
+    is_polling: bool = True
     is_granted: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -37,6 +38,7 @@ class CommitQueue:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 await waiter.is_granted.wait()
+        waiter.is_polling = False
         return waiter.is_granted.is_set()
 
     def release_lease(self, publish_id: str) -> None:
@@ -48,9 +50,12 @@ class CommitQueue:
         if self._expiry:
             self._expiry.cancel()
         self._holder = None
-        while self._waiters and self._holder is None:
-            publish_id, waiter = self._waiters.popitem(last=False)
-            if waiter.is_connected():
+        for publish_id, waiter in list(self._waiters.items()):
+            if not waiter.is_connected():
+                del self._waiters[publish_id]
+            elif waiter.is_polling:  # A paused publisher keeps its position, but delays nobody.
+                del self._waiters[publish_id]
                 self._holder = publish_id
                 self._expiry = asyncio.get_running_loop().call_later(waiter.lease_seconds, self._grant_lease)
                 waiter.is_granted.set()
+                return

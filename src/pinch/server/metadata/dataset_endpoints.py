@@ -1,7 +1,9 @@
 """Publishing, listing, tagging and deleting versions, and the start of garbage collection."""
 
 import asyncio
+import time
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 
 from aiohttp import web
@@ -18,6 +20,7 @@ from pinch.common.transport.server import (
     is_token_valid,
     read_message,
 )
+from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error, wait_for_event
 from pinch.common.transport.tokens import TokenSigner
 from pinch.model.messages import (
@@ -47,13 +50,18 @@ class DatasetEndpoints:
         signer: TokenSigner,
         http: HttpClient,
         addresses: list[str],
+        get_degradation_time: Callable[[str], float],
     ) -> None:
-        """`addresses` are those of all replicas, this one included."""
+        """`addresses` are those of all replicas, this one included.
+
+        get_degradation_time returns the monotonic time of the last sign that a dataset has lost a copy.
+        """
         self._catalog = catalog
         self._manifests = manifests
         self._signer = signer
         self._http = http
         self._addresses = addresses
+        self._get_degradation_time = get_degradation_time
         self._queues: defaultdict[str, CommitQueue] = defaultdict(CommitQueue)  # By dataset name.
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -176,7 +184,15 @@ class DatasetEndpoints:
         name = authorize_dataset(request, "publish")
         commit = replace(await read_message(request, CommitRequest), author=get_claims(request).subject)
         guard = get_request_guard()
-        replicate_manifest = partial(self.replicate_manifest, commit, guard)
+        confirmed_at = time.monotonic() - commit.confirmation_age_seconds
+
+        async def replicate_manifest(dataset_id: str) -> None:
+            if self._get_degradation_time(dataset_id) > confirmed_at:
+                raise ConflictError(
+                    f"a copy may have been lost since this publish of {name!r} confirmed them"
+                )
+            await self.replicate_manifest(commit, guard, dataset_id)
+
         result = await self._catalog.commit_version(name, commit, replicate_manifest, guard)
         self._queues[name].release_lease(commit.publish_id)
         return create_response(result)

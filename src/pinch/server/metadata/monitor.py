@@ -20,6 +20,7 @@ from pinch.model.messages import Heartbeat
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.topology import find_silent_machine, update_machine_ids
 from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.degradation import DegradationTracker
 from pinch.server.metadata.failure_detector import FailureDetector
 from pinch.server.metadata.prober import Prober
 from pinch.server.node.settings import NodeSettings
@@ -70,6 +71,7 @@ class Monitor:
         settings: NodeSettings,
     ) -> None:
         self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
+        self.degradation = DegradationTracker()
         self._catalog = catalog
         catalog.rollback_checked.clear()
         self._fence = fence
@@ -90,7 +92,9 @@ class Monitor:
 
     async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
         """A node answers only once it has reached placement.epoch."""
-        return await self._prober.probe_nodes(placement)
+        heartbeats = await self._prober.probe_nodes(placement)
+        self.degradation.record_probes(heartbeats)
+        return heartbeats
 
     async def check_rollback(self, placement: Placement, heartbeats: dict[str, Heartbeat]) -> None:
         """Raise ConflictError, and freeze the epoch, while a node has seen a later one than the catalog's.

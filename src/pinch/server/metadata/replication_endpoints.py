@@ -11,12 +11,12 @@ from pinch.model.messages import (
     MAX_DAMAGED_PATH_COUNT,
     MAX_REQUESTED_PATH_COUNT,
     ChunkDamage,
-    Heartbeat,
     ReplicationStatus,
 )
 from pinch.server.metadata.audit_client import list_live_holders
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.degradation import DegradationTracker
 from pinch.server.metadata.health import find_under_replicated_groups
 from pinch.server.metadata.monitor import Monitor
 from pinch.server.storage.epoch import EpochFence
@@ -30,9 +30,7 @@ class ReplicationEndpoints:
         self._fence = fence
         self._monitor = monitor
         self._auditor = auditor
-        self._responsive_names: set[str] = set()
-        self._damaged_groups: set[tuple[str, int]] = set()  # Node names and group indexes.
-        self._degraded_at = -math.inf  # Monotonic. An earlier audit may have counted files that are gone.
+        self._degradation = DegradationTracker()  # Unlike the monitor's, it ignores a missed probe.
 
     def get_routes(self) -> list[web.RouteDef]:
         return [web.get(f"/v1/datasets/{NAME}/versions/{{number}}/replication", self._get_replication)]
@@ -51,8 +49,8 @@ class ReplicationEndpoints:
         status = ReplicationStatus(placement.epoch, len(groups), ChunkDamage(), ChunkDamage(), False)
         if any(placement.members[index].name not in heartbeats for index in list_live_holders(placement)):
             return create_response(status)  # No audit is complete until the node answers or is declared dead.
-        self._record_degradation(heartbeats)
-        since = max(since, self._degraded_at)
+        self._degradation.record_probes(heartbeats)
+        since = max(since, self._degradation.degraded_at)
         audit = await self._auditor.update_dataset(dataset, since, AUDIT_TIMEOUT_SECONDS, hashed_since)
         if audit.started_at < since:
             return create_response(replace(status, under_replicated_group_count=0, is_audit_running=True))
@@ -76,13 +74,6 @@ class ReplicationEndpoints:
                 max_path_count=max_path_count,
             )
         return create_response(status)
-
-    def _record_degradation(self, heartbeats: dict[str, Heartbeat]) -> None:
-        """Notice each node that has gone, and each that may have lost files."""
-        damaged_groups = {(name, index) for name, item in heartbeats.items() for index in item.damaged_groups}
-        if self._responsive_names - heartbeats.keys() or damaged_groups - self._damaged_groups:
-            self._degraded_at = time.monotonic()
-        self._responsive_names, self._damaged_groups = set(heartbeats), damaged_groups
 
 
 def parse_age(request: web.Request, parameter: str) -> float:

@@ -145,7 +145,14 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
         caches = CacheEndpoints(settings, tokens)
         deduplicator = Deduplicator(store)
-        datasets = DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses)
+        datasets = DatasetEndpoints(
+            catalog,
+            manifests,
+            signer,
+            http,
+            metadata.addresses,
+            lambda dataset_id: max(monitor.degradation.degraded_at, auditor.get_damage_time(dataset_id)),
+        )
         studies = StudyRegistry(store, catalog, verifier.clock.get_time, settings.tuning.task_timeout_seconds)
         routes = [
             *deduplicator.get_routes(),

@@ -17,7 +17,7 @@ from pinch.common.transport.addresses import format_address
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.tasks import gather_all
 from pinch.model.messages import ClusterStatus
-from pinch.model.ownership import Member
+from pinch.model.ownership import UNREPORTED_CAPACITY, Member
 from pinch.server.metadata.client import probe_replica
 from pinch.server.metadata.store.process import find_etcd
 from pinch.server.metadata.store.settings import MEMBER_COUNT
@@ -215,9 +215,11 @@ async def _wait_until_ready(
     while True:
         try:
             if new_nodes := [node for node in nodes if node.role == "storage" and not node.is_registered]:
-                # The nodes will report the same, so the placement does not change again.
+                # A new cluster's nodes will report the same, so the placement does not change again.
                 machine_id, usage = read_machine_id(), shutil.disk_usage(directory)
-                capacity = ((usage.used + usage.free) >> 20) // sum(node.role == "storage" for node in nodes)
+                capacity = ((usage.used + usage.free) >> 20) // len(new_nodes)
+                if any(node.role == "storage" and node.is_registered for node in nodes):
+                    capacity = UNREPORTED_CAPACITY
                 members = [
                     Member(
                         node.name,

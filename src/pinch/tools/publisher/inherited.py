@@ -123,7 +123,10 @@ def _find_wait(
             "or pass --remove-damaged"
         )
     if path := path or find_inherited_path(status.single_copy):
-        return "repair", f"a chunk of {path!r} has under 2 copies: {repair if group_count else remedy}"
+        return (
+            "repair",
+            f"a chunk of {path!r} has under 2 copies: {repair if group_count else 'see `pinch verify`'}",
+        )
     if is_inherited is None and status.lost.paths and group_count:
         return "repair", repair
     return None

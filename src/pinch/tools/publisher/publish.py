@@ -21,7 +21,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import msgspec
+from msgspec.structs import replace
 
 from pinch.common.config import ClientConfig
 from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
@@ -212,6 +212,7 @@ class _Publish:
         self._pinned_base: Version | None = None
         self._hashed_since = time.monotonic() if options.verifies_base else None
         self._inherited_epoch = 0  # The last in which the base's chunks were confirmed.
+        self._confirmed_at: float | None = None  # Monotonic: the end of the last confirmation of all chunks.
         self._previous_version: Version | None = None
         self._changes: ChangeSummary | None = None
 
@@ -357,7 +358,7 @@ class _Publish:
             if version.number >= self._get_first_number(latest, root) and version.root == root:
                 self._previous_version = version
                 return version
-        old_tree, new_tree = map(self._open_tree, (latest, msgspec.structs.replace(latest, root=root)))
+        old_tree, new_tree = map(self._open_tree, (latest, replace(latest, root=root)))
         allows_removal = self._options.allows_removal
         if self._editor and self._pinned_base in (None, latest):
             origin_tree = self._open_tree(self._origin) if self._origin else None
@@ -485,6 +486,7 @@ class _Publish:
                 await self._transfer.upload_missing_chunks(missing)
             # What a later base adds in the same epoch was confirmed by its own publisher.
             elif self._derived_writer is None or base is None or epoch == self._inherited_epoch:
+                self._confirmed_at = self._confirmed_at or time.monotonic()
                 return epoch
             else:
                 self._report_progress("confirming the base's replicas", 0, 0)
@@ -560,7 +562,7 @@ class _Publish:
                 body = await self._metadata.send_request(
                     "POST",
                     f"{self._dataset_path}/versions",
-                    request,
+                    replace(request, confirmation_age_seconds=time.monotonic() - (self._confirmed_at or 0)),
                     retry_seconds=self._timeout_seconds + copy_seconds,
                 )
                 return decode_message(body, CommitResult)
@@ -581,5 +583,6 @@ class _Publish:
                 await self._register_publish()
                 if self._registration.placement.epoch > self._uploader.placement.epoch:
                     self._uploader.placement = self._registration.placement
-                if self._registration.collection_epoch != request.collection_epoch:
-                    self._confirmations.clear()
+                # A collection has begun, or a copy may have been lost.
+                self._confirmations.clear()
+                self._inherited_epoch, self._confirmed_at = 0, None

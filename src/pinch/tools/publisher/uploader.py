@@ -161,7 +161,7 @@ class Uploader:
                     self._reported_at[name] = now
                     seconds = max(MIN_AVOIDANCE_SECONDS, int(now - self._stragglers.started_at))
                     path = f"/v1/nodes/{name}/avoidance"
-                    await capture_error(self._metadata.send_request("PUT", path, seconds, retry_seconds=1))
+                    await capture_error(self._metadata.send_request("PUT", path, seconds, retry_seconds=10))
 
     async def _retry_on_owners(
         self, buckets: Buckets, operation: NodeOperation, done: set[Confirmation], progress: _Progress
