@@ -101,7 +101,7 @@ file system's page cache.
 | The same through a handle | 5.3, 9.4, 63 µs |
 | The same through the mount | 32, 63, 324 µs (3.2 GB/s) |
 | `pinch run -- true`: loopback; `wan` | 0.22; 0.25 s |
-| Memory besides the cache, all processes, without [index inference](../docs/index-inference.md) | 45 MiB (41 to 45) |
+| Memory besides the cache, all processes, without [index inference](index-inference.md) | 45 MiB (41 to 45) |
 
 On a busy host, 7b561e3 fetched 314 to 343 MB/s, served 1.3 GB/s through the mount, and launched in 0.43 s.
 In the mix, the allocated cache bytes, sampled from outside, reached at most 94.2% of the 128 MiB budget, and 98.3% of 800 MiB.

@@ -6,7 +6,7 @@ On a first run there is no trace. An analysis that seeks by spike times missed o
 `spike_waveforms` stalled 61 s through handles at the baseline, and 25 s with the stride, sequential and region
 predictors, which fetched 3.5 GB to deliver 0.25 GB. The positions are in an index that the agent has already served.
 
-Current results are in [docs/index-inference.md](../docs/index-inference.md). Figures below are measured over the
+The fit was later deleted ([predictor-ablation.md](predictor-ablation.md)). Figures below are measured over the
 emulated `wan` link unless marked simulated. Those of intermediate steps are single runs, on a host with a load average of
 10 to 40, while the scheduler was changing too, so they show direction rather than size.
 
