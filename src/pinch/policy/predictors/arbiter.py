@@ -62,6 +62,7 @@ class Arbiter:
         plans: list[Plan] = []
         reliable_plans: list[Plan] = []
         best, best_wasted_count = None, 0  # The most accurate plan that the reader follows.
+        minor_plans: list[Plan] = []  # They name less than half of the read's uncached blocks.
         named = scheduler.find_plans(blocks.masks)
         for plan, streak in self._streaks.select_plans(
             access, named, blocks.uncached_count > 0, run_read_count
@@ -79,9 +80,14 @@ class Arbiter:
                     best, best_wasted_count = plan, wasted_count
                 self._credit_plan(plan, used_count, wasted_count, cached_balance, reliable_plans)
                 plans.append(plan)
+                minor_plans += [plan] * (2 * used_count < blocks.uncached_count)
                 reliable_plans += [plan] * is_reliable(plan)
         if best is not None:
             self._accounts.reward_plan(best, best_wasted_count, run_read_count > 1)
+            # A scan confirms every entry of any sparser trace, whose window is then far ahead of the reader.
+            for plan in minor_plans:
+                if plan.prediction.priority == Priority.REPLAY < best.prediction.priority:
+                    plan.credit /= 2
             if blocks.is_absent and best.pinned_count < best.credit / 4:
                 self._cancel_partial_plans(plans, best)
         if blocks.needs_fetch and self._is_link_busy:

@@ -102,7 +102,11 @@ class ReplayPredictor:
         if not read.is_cached:
             traces.record_source(cursors[0].start.run_id if cursors else None)
         if read.may_search and read.priority not in (Priority.HINT, Priority.LOOKAHEAD):
-            is_lost = not cursors
+            # Every sparser trace of a file names a part of a scan's reads.
+            is_lost = not any(
+                plan.prediction.key in self._cursors and (plan.has_explained_read or plan.is_trusted)
+                for plan in read.plans
+            )
             is_unfollowed = history.stream_count > 1 and not any(
                 plan.prediction.stream is not None and plan.accuracy > TRUSTED_ACCURACY for plan in read.plans
             )
