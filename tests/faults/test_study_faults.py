@@ -247,3 +247,23 @@ def test_pending_results_survive_a_restore_from_a_backup(create_cluster, tmp_pat
     cluster.run_pinch("gc", study.name)
     study.commit_results("--expect", 2)
     assert study.read_files() == {"saved/large": create_sequence(1), "earlier/large": create_sequence(2)}
+
+
+def test_errors_name_the_remedy_if_a_restored_result_was_collected(create_cluster, tmp_path):
+    cluster = create_cluster(2, embedded_metadata=False)
+    study = create_study(cluster, tmp_path)
+    study.run_task("task", "seq 1 3000 > large")
+    backup = write_backup(cluster, tmp_path / "backups")
+    study.call_command("discard")
+    cluster.run_pinch("gc", study.name)
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup)
+    cluster.run_pinch("metadata", "allow-gc")
+    listing = study.call_command("tasks", "--stale-on", study.version.label, "--timeout", 3, status=69)
+    assert "the task 'task'" in listing.stderr
+    assert "uncommitted result" in study.run_pinch("gc", study.name, status=69).stderr
+    study.assert_commit_refused("the task 'task'", "--expect", 1, "--timeout", 3, status=69)
+    study.run_task("task", "seq 2 3000 > large")
+    cluster.run_pinch("gc", study.name)
+    study.commit_results("--expect", 1)
+    assert study.read_files() == {"task/large": create_sequence(2)}

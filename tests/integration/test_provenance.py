@@ -87,6 +87,29 @@ def test_file_that_a_publish_has_changed_loses_its_provenance(study, tmp_path):
     assert "By hand" in study.run_pinch("versions", study.name).stdout
 
 
+def test_publish_of_a_whole_tree_keeps_the_provenance_of_unchanged_files(study, cluster, tmp_path):
+    study.run_task("a", "put 1 edited kept touched executable removed; seq 3000 > large")
+    study.commit_results("--expect", 1)
+    run_successfully(cluster, study.version, tmp_path / "run", "put 1 saved", in_results=True)
+    study.run_pinch("save", tmp_path / "run", study.name, "--into", "b")
+    study.run_pinch("export", f"{study.name}@2", copy := tmp_path / "copy")
+    assert study.run_pinch("publish", copy, study.name).stdout == f"{study.name}@2\n"
+    write_tree(copy, {"a/edited": b"2\n", "a/touched": b"1\n"})
+    (copy / "a/executable").chmod(0o755)
+    (copy / "a/removed").unlink()
+    study.run_pinch("publish", copy, study.name)
+    study.run_pinch("publish", write_tree(copy, {"a/removed": b"1\n"}), study.name)
+    for path in ("a/kept", "a/touched", "a/large", "b/saved"):
+        assert study.get_provenance(f"@4/{path}") == study.get_provenance(f"@2/{path}")
+    for path in ("a/edited", "a/executable", "a/removed"):
+        assert "no run is recorded" in study.run_pinch("provenance", f"{study.name}/{path}", status=2).stderr
+    for number in (1, 2, 3):
+        cluster.run_pinch("delete", f"{study.name}@{number}")
+    cluster.run_pinch("gc", study.name)
+    cluster.run_pinch("verify", f"{study.name}@4", copy)
+    assert study.get_provenance("/a/large")["task"] == "a"
+
+
 def test_restored_file_gets_its_provenance_back(study, cluster, tmp_path):
     study.run_task("a", "put first out")
     study.commit_results("--expect", 1)

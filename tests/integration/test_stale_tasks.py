@@ -153,3 +153,43 @@ def test_mixed_inputs_are_committed_only_without_a_stale_task(study, source):
     study.run_task("b", scripts["b"], version=corrected)  # Only its provenance changes.
     assert study.commit_results("--expect", 1) == f"{study.name}@3"
     assert study.get_provenance("/b/small")["inputs"][0]["version"] == corrected.label
+
+
+def test_task_that_reads_the_mode_of_the_root_is_stale_if_that_differs(study, source):
+    study.run_task("task", "stat -c %a $D > out")
+    assert study.list_tasks("--stale-on", publish_correction(study, source).label) == []
+    source.chmod(0o711)
+    changed = study.cluster.publish_directory(source, study.version.dataset_name)
+    assert study.list_tasks("--stale-on", changed.label, "--explain") == ["task\t'.' differs"]
+
+
+def test_task_is_stale_if_the_latest_version_lacks_its_committed_result(study, source):
+    for task in ("a", "b"):
+        study.run_task(task, "cp $D/same/small .")
+        study.commit_results("--expect", 1)
+    corrected = publish_correction(study, source)
+    assert study.list_tasks("--stale-on", corrected.label) == []
+    study.run_pinch("delete", f"{study.name}@2")
+    assert study.list_tasks("--stale-on", corrected.label) == ["b"]
+    study.run_pinch("delete", f"{study.name}@1")
+    assert study.list_tasks("--stale-on", corrected.label) == ["a", "b"]
+    study.run_task("a", "cp $D/same/small .")
+    assert study.list_tasks("--stale-on", corrected.label) == ["b"]
+
+
+def test_update_works_after_a_publish_of_the_whole_study(study, source, tmp_path):
+    scripts = {"a": "cp $D/edited/small .", "b": "cp $D/same/small ."}
+    for task, script in scripts.items():
+        study.run_task(task, script)
+    study.run_pinch("export", study.commit_results("--expect", 2), tmp_path / "copy")
+    study.run_pinch("publish", write_tree(tmp_path / "copy", {"README": b"notes"}), study.name)
+    corrected = publish_correction(study, source)
+    assert study.list_tasks("--stale-on", corrected.label) == ["a"]
+    study.run_task("a", scripts["a"], version=corrected)
+    study.assert_commit_refused("pass --mixed-inputs", "--expect", 1)
+    study.commit_results("--expect", 1, "--mixed-inputs")
+    assert study.read_files() == {"a/small": b"new", "b/small": b"same", "README": b"notes"}
+    study.run_pinch("publish", tmp_path / "copy", study.name)  # It has the first result of `a`.
+    assert study.list_tasks("--stale-on", corrected.label) == ["a"]
+    study.run_task("c", version=corrected)
+    study.assert_commit_refused("lacks the committed results of a,", "--expect", 1, "--mixed-inputs")

@@ -98,8 +98,8 @@ def list_tasks(name: str, failed: bool, reference: str | None, explain: bool, ti
         states = ("failed", "lost") if failed else get_args(TaskState) if reference is None else ()
         reasons: dict[str, str] = {task.name: task.state for task in study.tasks if task.state in states}
         if reference is not None:
-            inputs = await load_latest_inputs(metadata, study, timeout)
-            label, stale_reasons = await find_stale_tasks(metadata, inputs, reference, timeout)
+            inputs, absent_names = await load_latest_inputs(metadata, study, timeout)
+            label, stale_reasons = await find_stale_tasks(metadata, inputs, reference, timeout, absent_names)
             print_resolution(reference, label)
             reasons |= stale_reasons
         return reasons

@@ -131,7 +131,13 @@ async def find_live_digests(
     ]
     load_pages = partial(_fetch_pages, metadata, addresses, collection.dataset_id)
     roots = (root.chunk for root in collection.result_roots)
-    progress.marked_pages |= await walk_pages(load_pages, roots, mark_page, progress.marked_pages)
+    try:
+        progress.marked_pages |= await walk_pages(load_pages, roots, mark_page, progress.marked_pages)
+    except UnreadableManifestError as error:
+        raise UnreadableManifestError(
+            f"{error}, nor did a storage node. It belongs to a task's uncommitted result: "
+            "`pinch study commit` names the task, which you can run again or discard"
+        ) from None
     return live_digests
 
 

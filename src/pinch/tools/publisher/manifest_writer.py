@@ -16,6 +16,8 @@ from pinch.model.manifest import (
     create_segment_key,
     join_path,
 )
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.manifest_merge import Edit, merge_edits
 from pinch.tools.publisher.source import Piece
 from pinch.tools.publisher.spool import BlobTable, ChunkTable
 
@@ -36,6 +38,7 @@ class ManifestWriter:
         self._contents = BlobTable(database, "contents")  # The items that follow all entries.
         self._builder = ManifestBuilder(self._add_page)
         self._content = b""  # Of the current entry or segment.
+        self._root: PageReference | None = None
 
     def get_version_path(self, source_path: bytes) -> bytes:
         return join_path(self._directory, source_path) if source_path else self._directory
@@ -60,9 +63,17 @@ class ManifestWriter:
             self._content = b""
 
     def finish_manifest(self) -> PageReference:
-        for key, item in self._iterate_content_items():
-            self._builder.add_item(key, item)
-        return self._builder.finish_manifest()
+        if self._root is None:
+            for key, item in self._iterate_content_items():
+                self._builder.add_item(key, item)
+            self._root = self._builder.finish_manifest()
+        return self._root
+
+    async def extend_manifest(self, tree: VersionTree, items: list[Edit]) -> PageReference:
+        """Return the root of `tree` with `items`, whose keys are sorted."""
+        builder = ManifestBuilder(self._add_page)
+        await merge_edits(tree, iter(items), builder)
+        return builder.finish_manifest()
 
     async def load_chunk(self, reference: ChunkReference) -> bytes:
         """Return one of `chunks` that has no path in the source."""

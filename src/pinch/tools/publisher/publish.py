@@ -55,6 +55,7 @@ from pinch.tools.publisher.spool import FileTable, PieceTable, open_spool
 from pinch.tools.publisher.transfer import ProgressCallback, Transfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.publisher.versions import VersionClient
+from pinch.tools.saving.provenance import select_inherited_items
 
 DEFAULT_TIMEOUT_SECONDS = 120.0
 COMMIT_TIMEOUT_SECONDS_PER_PAGE = 0.01
@@ -374,10 +375,7 @@ class _Publish:
                     old_tree, new_tree, allows_removal, await self._create_mount_checker(versions)
                 )
             except ChunkUnavailableError as error:
-                if not allows_removal:
-                    raise ChunkUnavailableError(
-                        f"{error}; pass --allow-removal to publish without comparing with {latest.label}"
-                    ) from None
+                self._require_removal_option(error, latest)
                 self._changes = None
         if self._changes == ChangeSummary() and not self._options.seal:
             return latest
@@ -388,6 +386,12 @@ class _Publish:
             )
         self._check_unattributed_versions(latest, root)
         return None
+
+    def _require_removal_option(self, error: ChunkUnavailableError, version: Version) -> None:
+        if not self._options.allows_removal:
+            raise ChunkUnavailableError(
+                f"{error}; pass --allow-removal to publish without comparing with {version.label}"
+            ) from None
 
     def _check_unattributed_versions(self, latest: Version, root: PageReference) -> None:
         """Raise UsageError if this may be either a rollback or the rerun of a publish that has committed."""
@@ -458,15 +462,28 @@ class _Publish:
             await self._derived_writer.select_edits(base_tree, partial(self._find_tree, versions))
             manifest = await self._derived_writer.derive_manifest(base_tree)
         else:
-            manifest = ManifestSummary(
-                self._manifest.finish_manifest(), self._files.size, self._files.file_count
-            )
+            root = await self._inherit_provenance(versions, self._manifest.finish_manifest())
+            manifest = ManifestSummary(root, self._files.size, self._files.file_count)
         pages = self._manifest.pages.iterate_items(saved_count)
         await self._transfer.upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
         await self._transfer.upload_pages(self._manifest.pending_chunks)
         self._manifest.pending_chunks.clear()
         self._base, self._summary = base, manifest
         return manifest
+
+    async def _inherit_provenance(self, versions: list[Version], root: PageReference) -> PageReference:
+        """It comes from the last version before the registration, so a rerun computes the same root."""
+        if not (earlier := [version for version in versions if version.number < self._first_number]):
+            return root
+        old_tree, new_tree = map(
+            self._open_tree, (earlier[-1], msgspec.structs.replace(earlier[-1], root=root))
+        )
+        try:
+            items = await select_inherited_items(old_tree, new_tree)
+        except ChunkUnavailableError as error:
+            self._require_removal_option(error, earlier[-1])
+            return root
+        return await self._manifest.extend_manifest(new_tree, items) if items else root
 
     async def _select_base(self, versions: list[Version]) -> Version | None:
         if self._pinned_base:

@@ -1,13 +1,14 @@
 """The manifest items that record which run wrote a file. Later versions inherit them with the file.
 
 An attribution has the state that the run gave its file, so it no longer applies once anything else has
-changed that file. Writers of other versions need not know about these items.
+changed that file. So a derived version keeps these items unread. A whole tree gets `select_inherited_items`.
 """
 
 import os
 import shlex
 import stat
 from collections.abc import Iterable, Mapping
+from operator import itemgetter
 from typing import TypeVar
 
 import msgspec
@@ -16,6 +17,7 @@ from blake3 import blake3
 from pinch.common.errors import FormatError, NotFoundError, UsageError
 from pinch.model.manifest import Entry
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS
+from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.manifest_merge import Edit
 from pinch.tools.saving.comparison import FileState
@@ -42,7 +44,7 @@ class Writer(msgspec.Struct, frozen=True, omit_defaults=True):
     is_adopted: bool = False  # The user has accepted the files, which may have been changed after the run.
     task_name: str = ""
     attempt_number: int = 0
-    attempt_id: str = ""
+    attempt_id: str = ""  # Empty once a publish of a whole tree has changed a part of the result.
 
     def compute_id(self) -> bytes:
         return blake3(msgspec.msgpack.encode(self)).digest(WRITER_ID_BYTES)
@@ -87,6 +89,25 @@ async def copy_items(tree: VersionTree, paths: Iterable[bytes]) -> list[Edit]:
     writer_ids = {decode_item(key, item, Attribution).writer_id for key, item in items.items()}
     writers = await tree.find_items(WRITER_PREFIX + item for item in writer_ids)
     return [*((key, items.get(key)) for key in keys), *writers.items()]
+
+
+async def select_inherited_items(old_tree: VersionTree, new_tree: VersionTree) -> list[Edit]:
+    """Return, in key order, the provenance of the files of old_tree that new_tree has unchanged."""
+    if not (attributions := await load_attributions(old_tree, [b""])):
+        return []
+    changed_writer_ids = set()
+    async for kind, path, old, new in iterate_changes(old_tree, new_tree, b""):
+        is_only_touched = kind == "metadata" and old and new and old.mode == new.mode
+        if not is_only_touched and (attribution := attributions.pop(path, None)):
+            changed_writer_ids.add(attribution.writer_id)
+    writers = await load_writers(old_tree, (item.writer_id for item in attributions.values()))
+    for writer_id in changed_writer_ids.intersection(writers):  # new_tree lacks that attempt's result.
+        writers[writer_id] = msgspec.structs.replace(writers[writer_id], attempt_id="")
+    dependencies = await load_dependencies(old_tree, writers)
+    items = [create_item(ATTRIBUTION_PREFIX + path, item) for path, item in attributions.items()]
+    items += (create_item(WRITER_PREFIX + key, item) for key, item in writers.items())
+    items += (create_item(DEPENDENCIES_PREFIX + key, item) for key, item in dependencies.items())
+    return sorted(items, key=itemgetter(0))
 
 
 def decode_item(key: bytes, item: Entry, item_type: type[T]) -> T:

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
-from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import ENTRY_PREFIX, Entry, ManifestBuilder, parse_entry_key
 from pinch.model.messages import PublishRegistration
@@ -36,12 +35,14 @@ from pinch.tools.saving.provenance import (
 )
 from pinch.tools.saving.replacement import complete_edits, write_manifest
 from pinch.tools.saving.stored_files import StoredFile, iterate_subtrees, load_states
-from pinch.tools.studies.dependencies import TaskInputs, find_stale_tasks
+from pinch.tools.studies.dependencies import ABSENT_RESULT_REASON, TaskInputs, find_stale_tasks
 from pinch.tools.studies.results import (
-    RESULT_CONCURRENCY,
+    create_loss_error,
     fetch_study,
+    list_absent_results,
     load_task_inputs,
     open_pending_results,
+    visit_pending_results,
 )
 
 MAX_NAMED_TASK_COUNT = 5
@@ -122,26 +123,13 @@ async def prepare_commit(name: str, options: CommitOptions, metadata: MetadataCl
     study = await fetch_study(metadata, name, timeout_seconds)
     study = replace(study, tasks=[_exclude_later_result(task, seal) for task in study.tasks])
     _check_counts(study, options)
-    plan, trees = CommitPlan(study, seal), open_pending_results(metadata, study, timeout_seconds)
-
-    async def add_result(task_name: str) -> None:
-        try:
-            await plan.add_result(task_name, trees.pop(task_name))
-        except ChunkUnavailableError as error:
-            raise _create_loss_error(task_name, error) from None
-
-    await run_for_each(add_result, list(trees), RESULT_CONCURRENCY)
+    plan = CommitPlan(study, seal)
+    await visit_pending_results(metadata, study, timeout_seconds, plan.add_result)
     # No audit covers pending results, so the nodes hash them as they do a publisher's own chunks.
     registration = decode_message(await send_request(f"/v1/studies/{name}/uploads"), PublishRegistration)
     uploader = Uploader(metadata, registration, timeout_seconds)
     plan.missing_chunks = await uploader.find_missing_chunks(set(plan.locations))
     return plan
-
-
-def _create_loss_error(task_name: str, error: ChunkUnavailableError) -> ChunkUnavailableError:
-    return ChunkUnavailableError(
-        f"cannot commit the task {task_name!r}: {error}. If no node will return it, run that task again"
-    )
 
 
 class StudyWriter(DerivedManifestWriter):
@@ -201,15 +189,11 @@ class StudyWriter(DerivedManifestWriter):
                     f"the directories of the tasks {ancestor!r} and {name!r} would nest: discard the new "
                     f"one, or remove the old one with `pinch publish --base {study.name} --remove`"
                 )
-        attempt_ids = {writer.attempt_id for writer in writers}
-        self.notices, absent_names = [], []
+        self.notices, absent_names = [], list_absent_results(study, writers)
         for task in study.tasks:
-            result = task.record.result
             reasons = [f"it is {task.state}".replace("is failed", "has failed")] * (task.state != "succeeded")
-            is_committed = result and result.batch <= study.state.committed_batch
-            if result and is_committed and result.attempt_id not in attempt_ids:
-                absent_names.append(task.name)
-                reasons.append("the latest version lacks its committed result")
+            if task.name in absent_names:
+                reasons.append(ABSENT_RESULT_REASON)
             if reasons:
                 action = "kept an earlier result of" if task.name in all_names else "omitted"
                 self.notices.append(f"{action} {task.name}: {', and '.join(reasons)}")
@@ -262,7 +246,7 @@ class StudyWriter(DerivedManifestWriter):
         try:
             return bytes(await self._result_trees[task_name].fetcher.fetch_chunk(reference, path, index))
         except ChunkUnavailableError as error:
-            raise _create_loss_error(task_name, error) from None
+            raise create_loss_error(task_name, error) from None
 
     def is_inherited(self, path: bytes) -> bool:
         return path not in self._edits

@@ -2,7 +2,7 @@
 
 import os
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from pinch.common.errors import FormatError, NotFoundError
@@ -26,6 +26,7 @@ from pinch.worker.ipc.path_log import (
 
 MAX_ENCODED_BYTES = 16 << 10
 READ_BYTES = 1 << 20
+ABSENT_RESULT_REASON = "the latest version lacks its committed result"
 
 
 class TaskInputs(NamedTuple):
@@ -77,7 +78,11 @@ async def _list_broken_dependencies(old_tree: VersionTree, new_tree: VersionTree
 
 
 async def find_stale_tasks(
-    metadata: MetadataClient, tasks: Iterable[TaskInputs], reference: str, timeout_seconds: float
+    metadata: MetadataClient,
+    tasks: Iterable[TaskInputs],
+    reference: str,
+    timeout_seconds: float,
+    absent_names: Collection[str] = (),
 ) -> tuple[str, dict[str, str]]:
     """Return the label of `reference` and, by task name, why a task could have another result there."""
     async with open_fetcher(metadata, reference, timeout_seconds) as fetcher:
@@ -85,10 +90,10 @@ async def find_stale_tasks(
         name = new_tree.version.dataset_name
         versions = {item.manifest_digest: item for item in await fetch_versions(metadata, name)}
         readers = [(task, found) for task in tasks if (found := task.find_input(name))]
-        if not readers:
+        if not readers and not absent_names:
             raise NotFoundError(f"no result of the study has the dataset {name!r} as an input")
         broken_by_digest: dict[str, set[bytes]] = {}
-        reasons = {}
+        reasons = dict.fromkeys(absent_names, ABSENT_RESULT_REASON)
         for (writer, dependencies), (label, digest) in readers:
             if digest == new_tree.version.manifest_digest:
                 continue
@@ -100,7 +105,9 @@ async def find_stale_tasks(
                 if digest not in broken_by_digest:
                     old_tree = VersionTree(fetcher, versions[digest])
                     broken_by_digest[digest] = await _list_broken_dependencies(old_tree, new_tree)
-                if broken := broken_by_digest[digest].intersection(_decode_dependencies(dependencies)):
+                # The kernel needs no lookup for the attributes of a mount's root.
+                used = [create_dependency(LOOKUP, name, b""), *_decode_dependencies(dependencies)]
+                if broken := broken_by_digest[digest].intersection(used):
                     reasons[writer.task_name] = _describe_dependency(max(broken, key=len))
         return new_tree.version.label, reasons
 

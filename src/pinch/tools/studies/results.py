@@ -2,9 +2,9 @@
 
 import contextlib
 import stat
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
-from pinch.common.errors import NotFoundError
+from pinch.common.errors import ChunkUnavailableError, NotFoundError
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.tasks import run_for_each
 from pinch.model.protocol import Admission, Version
@@ -12,7 +12,7 @@ from pinch.model.studies import Study
 from pinch.tools.cluster.administration import fetch_versions
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.saving.provenance import load_dependencies, load_writers
+from pinch.tools.saving.provenance import Writer, load_dependencies, load_writers
 from pinch.tools.saving.stored_files import find_entries
 from pinch.tools.studies.dependencies import TaskInputs
 
@@ -47,6 +47,43 @@ def open_pending_results(
     return {name: VersionTree(fetcher, version) for name, version in versions.items()}
 
 
+def create_loss_error(task_name: str, error: ChunkUnavailableError) -> ChunkUnavailableError:
+    return ChunkUnavailableError(
+        f"cannot read the result of the task {task_name!r}: {error}. "
+        "If no node will return it, run that task again, or discard it"
+    )
+
+
+async def visit_pending_results(
+    metadata: MetadataClient,
+    study: Study,
+    timeout_seconds: float,
+    visit_result: Callable[[str, VersionTree], Awaitable[None]],
+) -> None:
+    """Call visit_result with each task's name and tree. An error for a missing chunk names the task."""
+    trees = open_pending_results(metadata, study, timeout_seconds)
+
+    async def visit_task(task_name: str) -> None:
+        try:
+            await visit_result(task_name, trees.pop(task_name))
+        except ChunkUnavailableError as error:
+            raise create_loss_error(task_name, error) from None
+
+    await run_for_each(visit_task, list(trees), RESULT_CONCURRENCY)
+
+
+def list_absent_results(study: Study, writers: Iterable[Writer]) -> list[str]:
+    """Return the tasks whose latest result was committed, and is not that of one of `writers`."""
+    attempt_ids = {writer.attempt_id for writer in writers}
+    return [
+        task.name
+        for task in study.tasks
+        if (result := task.record.result)
+        and result.batch <= study.state.committed_batch
+        and result.attempt_id not in attempt_ids
+    ]
+
+
 async def load_task_inputs(tree: VersionTree | None, excluded_names: Iterable[str] = ()) -> list[TaskInputs]:
     """Return the tasks whose directories `tree` still has."""
     names = {"", *excluded_names}
@@ -63,17 +100,16 @@ async def load_task_inputs(tree: VersionTree | None, excluded_names: Iterable[st
 
 async def load_latest_inputs(
     metadata: MetadataClient, study: Study, timeout_seconds: float
-) -> list[TaskInputs]:
-    """Return each task's pending result, or else its result in the latest version."""
-    trees = open_pending_results(metadata, study, timeout_seconds)
-    inputs: list[TaskInputs] = []
+) -> tuple[list[TaskInputs], list[str]]:
+    """Return each task's pending result, or else that in the latest version, and `list_absent_results`."""
+    latest_tree = None
     with contextlib.suppress(NotFoundError):
         latest = max(await fetch_versions(metadata, study.name), key=lambda version: version.number)
-        fetcher = create_fetcher(metadata, study, latest, timeout_seconds)
-        inputs = await load_task_inputs(VersionTree(fetcher), trees)
+        latest_tree = VersionTree(create_fetcher(metadata, study, latest, timeout_seconds))
+    inputs = await load_task_inputs(latest_tree, (task.name for task in study.tasks if task.pending_result))
 
-    async def load_result(name: str) -> None:
-        inputs.extend(await load_task_inputs(trees.pop(name)))
+    async def load_result(task_name: str, tree: VersionTree) -> None:
+        inputs.extend(await load_task_inputs(tree))
 
-    await run_for_each(load_result, list(trees), RESULT_CONCURRENCY)
-    return inputs
+    await visit_pending_results(metadata, study, timeout_seconds, load_result)
+    return inputs, list_absent_results(study, (await load_writers(latest_tree)).values())
