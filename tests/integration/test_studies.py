@@ -243,6 +243,16 @@ def test_result_that_arrives_during_a_commit_stays_pending(study):
     assert study.read_files() == {"a/out": b"2\n"}
 
 
+def test_result_that_is_replaced_and_collected_during_a_commit_is_no_loss(study):
+    study.run_task("a", "seq 1 3000 > out")
+    rerun = format_pinch_command(*study.create_arguments("a", "put 2 out"))
+    collect = format_pinch_command("gc", study.name)
+    result = study.commit_interleaved("scanning", f"{rerun} && {collect}", "--expect", "1")
+    assert result.returncode == 2 and "run the command again" in result.stderr, result.stderr
+    study.commit_results("--expect", 1)
+    assert study.read_files() == {"a/out": b"2\n"}
+
+
 def test_slow_commit_does_not_undo_a_later_one(study):
     study.run_task("a", "put 1 out")
     rerun = format_pinch_command(*study.create_arguments("a", "put 2 out"))

@@ -37,7 +37,7 @@ from pinch.tools.saving.replacement import complete_edits, write_manifest
 from pinch.tools.saving.stored_files import StoredFile, iterate_subtrees, load_states
 from pinch.tools.studies.dependencies import ABSENT_RESULT_REASON, TaskInputs, find_stale_tasks
 from pinch.tools.studies.results import (
-    create_loss_error,
+    diagnose_missing_chunk,
     fetch_study,
     list_absent_results,
     load_task_inputs,
@@ -246,7 +246,7 @@ class StudyWriter(DerivedManifestWriter):
         try:
             return bytes(await self._result_trees[task_name].fetcher.fetch_chunk(reference, path, index))
         except ChunkUnavailableError as error:
-            raise create_loss_error(task_name, error) from None
+            raise await diagnose_missing_chunk(self._metadata, self._plan.study, task_name, error) from None
 
     def is_inherited(self, path: bytes) -> bool:
         return path not in self._edits

@@ -4,9 +4,9 @@ import contextlib
 import stat
 from collections.abc import Awaitable, Callable, Iterable
 
-from pinch.common.errors import ChunkUnavailableError, NotFoundError
+from pinch.common.errors import ChunkUnavailableError, NotFoundError, PinchError, UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
-from pinch.common.transport.tasks import run_for_each
+from pinch.common.transport.tasks import capture_error, run_for_each
 from pinch.model.protocol import Admission, Version
 from pinch.model.studies import Study
 from pinch.tools.cluster.administration import fetch_versions
@@ -17,6 +17,7 @@ from pinch.tools.saving.stored_files import find_entries
 from pinch.tools.studies.dependencies import TaskInputs
 
 RESULT_CONCURRENCY = 64
+DIAGNOSIS_TIMEOUT_SECONDS = 10
 
 
 async def fetch_study(metadata: MetadataClient, name: str, timeout_seconds: float) -> Study:
@@ -47,7 +48,18 @@ def open_pending_results(
     return {name: VersionTree(fetcher, version) for name, version in versions.items()}
 
 
-def create_loss_error(task_name: str, error: ChunkUnavailableError) -> ChunkUnavailableError:
+async def diagnose_missing_chunk(
+    metadata: MetadataClient, study: Study, task_name: str, error: ChunkUnavailableError
+) -> PinchError:
+    """It is a loss only if the task's result in `study` is still pending: otherwise `gc` may remove it."""
+    current = await capture_error(fetch_study(metadata, study.name, DIAGNOSIS_TIMEOUT_SECONDS))
+    if isinstance(current, Study):
+        old, new = ({task.name: task.pending_result for task in item.tasks} for item in (study, current))
+        if old[task_name] != new.get(task_name):
+            return UsageError(
+                f"a new attempt, a discard or a commit has changed the task {task_name!r} of {study.name} "
+                "meanwhile: run the command again"
+            )
     return ChunkUnavailableError(
         f"cannot read the result of the task {task_name!r}: {error}. "
         "If no node will return it, run that task again, or discard it"
@@ -67,7 +79,7 @@ async def visit_pending_results(
         try:
             await visit_result(task_name, trees.pop(task_name))
         except ChunkUnavailableError as error:
-            raise create_loss_error(task_name, error) from None
+            raise await diagnose_missing_chunk(metadata, study, task_name, error) from None
 
     await run_for_each(visit_task, list(trees), RESULT_CONCURRENCY)
 
