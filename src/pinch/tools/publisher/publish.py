@@ -475,9 +475,7 @@ class _Publish:
         """It comes from the last version before the registration, so a rerun computes the same root."""
         if not (earlier := [version for version in versions if version.number < self._first_number]):
             return root
-        old_tree, new_tree = map(
-            self._open_tree, (earlier[-1], msgspec.structs.replace(earlier[-1], root=root))
-        )
+        old_tree, new_tree = map(self._open_tree, (earlier[-1], replace(earlier[-1], root=root)))
         try:
             items = await select_inherited_items(old_tree, new_tree)
         except ChunkUnavailableError as error:
