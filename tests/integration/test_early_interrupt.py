@@ -28,7 +28,7 @@ runpy.run_module("pinch", run_name="__main__")
 """
 
 
-@pytest.mark.parametrize("module_name", ["msgspec", "click"])
+@pytest.mark.parametrize("module_name", ["msgspec", "pinch.cli._run"])
 def test_interrupt_during_an_import_ends_the_run(cluster, module_name):
     version = cluster.publish_files({"file": b"content"})
     command = [sys.executable, "-c", INTERRUPT_IN_FINALIZER, module_name, "run", version.label, "echo", "ran"]

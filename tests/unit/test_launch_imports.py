@@ -17,7 +17,11 @@ READ_PATH_MODULES = {"pinch.policy.scheduler.scheduler", "pinch.worker.fetch.fet
         ("pinch.cli, pinch.worker.run.spare_agent", 30, {"asyncio", "click", "inspect", "msgspec", "ssl"}),
         ("pinch.worker.agent.process", 45, {"asyncio", "click", "ssl"}),
         ("pinch.worker.agent.lifetime", 85, {"click", *READ_PATH_MODULES}),
-        ("pinch.cli.run, pinch.worker.run.launcher, pinch.worker.mount.run_server", 145, {"asyncio", "ssl"}),
+        (
+            "pinch.cli._run, pinch.worker.run.launcher, pinch.worker.mount.run_server",
+            145,
+            {"asyncio", "click"},
+        ),
         ("pinch.worker.agent.lifetime, pinch.worker.agent.agent", 150, {"click"}),
     ],
     ids=["before the connection", "before the fork", "before the announcement", "launcher", "agent"],

@@ -49,17 +49,25 @@ def is_parent_shell() -> bool:
     return os.path.basename(read_process_link(os.getppid(), "exe")) in SHELL_NAMES
 
 
-def main() -> None:
-    enable_gil()
-    buffer_standard_output()
-    if sys.argv[1:2] == ["run"]:
-        # An import may swallow a KeyboardInterrupt, or crash. The kernel sends process 1 no default signal.
-        if signal.getsignal(signal.SIGINT) is signal.default_int_handler and os.getpid() != 1:
-            signal.signal(signal.SIGINT, signal.SIG_DFL)
-        gc.disable()  # Until the imports are done.
-        from pinch.worker.run.spare_agent import fork_spare_agent
+def start_run() -> None:
+    """Return only if click must parse the arguments."""
+    # An import may swallow a KeyboardInterrupt, or crash. The kernel sends process 1 no default signal.
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler and os.getpid() != 1:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+    gc.disable()  # Until the imports are done.
+    from pinch.worker.run.spare_agent import fork_spare_agent
 
-        fork_spare_agent()
+    fork_spare_agent()
+    from pinch.cli._run_options import parse_ordinary_arguments
+
+    # In process 1, click handles the KeyboardInterrupt.
+    if os.getpid() != 1 and (parameters := parse_ordinary_arguments(sys.argv[2:])):
+        from pinch.cli._run import run_command
+
+        run_command(**parameters)
+
+
+def invoke_group() -> None:
     from pinch.cli._group import group
 
     try:
@@ -69,6 +77,15 @@ def main() -> None:
             sys.excepthook = lambda *arguments: None
             raise KeyboardInterrupt from None  # Python runs its exit handlers, and then dies by SIGINT.
         raise
+
+
+def main() -> None:
+    enable_gil()
+    buffer_standard_output()
+    try:
+        if sys.argv[1:2] == ["run"]:
+            start_run()
+        invoke_group()
     except PinchError as error:
         print_notice(str(error))  # An unwritable standard error must not change the status.
         if sys.argv[1] in READING_COMMANDS:

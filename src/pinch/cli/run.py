@@ -1,128 +1,30 @@
-"""`pinch run`."""
+"""`pinch run` for click, which parses only the command lines that `parse_ordinary_arguments` does not."""
 
-import contextlib
-import math
-import os
-import signal
-import time
-from typing import BinaryIO
+from typing import Any
 
 import click
-import msgspec
 
-from pinch.cli import fail_enclosing_run, is_parent_shell
 from pinch.cli._analysis import AnalysisCommand, analysis_argument
-from pinch.common.config import convert_client_file
-from pinch.common.errors import PinchError, UnavailableError, UsageError
-from pinch.common.system.notices import print_notice
-from pinch.model.names import parse_size
-from pinch.policy.scheduler.limit import resolve_max_fetch
-from pinch.worker.agent.earlier_runs import describe_inputs
-from pinch.worker.agent.identity import create_trace_query
-from pinch.worker.ipc.enclosing_run import find_enclosing_run
-from pinch.worker.ipc.memory_access import create_memory_scope
-from pinch.worker.ipc.messages import Failure, Report
-from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
-from pinch.worker.reports.history import create_run_id, record_run
-from pinch.worker.run.plan import DEFAULT_BACKGROUND_TIMEOUT_SECONDS, RunOptions, create_plan
-from pinch.worker.run.run import launch_run
-from pinch.worker.run.spare_agent import read_client_file_once
+from pinch.cli._run import run_command
+from pinch.cli._run_options import OPTIONS
+from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS
+
+CLICK_SETTINGS: dict[str, dict[str, Any]] = {
+    "--with": {"multiple": True},
+    "--stall-timeout": {
+        "type": click.FloatRange(0, min_open=True),
+        "default": DEFAULT_STALL_TIMEOUT_SECONDS,
+        "show_default": True,
+    },
+    "--background-timeout": {"type": float},
+    "--report": {"type": click.File("wb", lazy=False)},
+}
 
 
 @click.command(cls=AnalysisCommand)
 @click.argument("reference", metavar="NAME[@VERSION]")
 @analysis_argument
-@click.option(
-    "--with",
-    "other_references",
-    metavar="NAME[@VERSION]",
-    multiple=True,
-    help="Also mount this dataset, read-only, at {data:NAME}, under the same budget. Repeatable.",
-)
-@click.option("--study", metavar="NAME", help="Store {results} in this study, until `pinch study commit`.")
-@click.option(
-    "--task", "task_name", metavar="PATH", help="The task's name, which is its directory in the study."
-)
-@click.option(
-    "--cache-budget",
-    metavar="SIZE",
-    help="Limit on memory and scratch disk for the cache. "
-    "[default: the shared agent's, or else a quarter of the memory limit and half of the free scratch space]",
-)
-@click.option(
-    "--max-fetch",
-    metavar="SIZE|PERCENT",
-    help="Limit on the distinct data that the analysis reads. [default: 50%, and at least the budget]",
-)
-@click.option(
-    "--stall-timeout",
-    metavar="SECONDS",
-    type=click.FloatRange(0, min_open=True),
-    default=DEFAULT_STALL_TIMEOUT_SECONDS,
-    show_default=True,
-    help="How long a read, or the admission, may wait without progress before the run fails.",
-)
-@click.option("--no-prefetch", is_flag=True, help="Fetch on demand only.")
-@click.option("--no-mount", is_flag=True, help="Do not mount; the analysis reads through pinch.open.")
-@click.option(
-    "--mount-path",
-    metavar="DIRECTORY",
-    help="Mount on this empty or absent directory, which processes outside the run can use too, such as a "
-    "standing dask cluster. A --with dataset goes to DIRECTORY-NAME.",
-)
-@click.option(
-    "--allow-setuid",
-    is_flag=True,
-    help="Permit sudo, sg and other changes of ID where FUSE would hide the mount from them. "
-    "Pass it only if no such process uses {data}.",
-)
-@click.option(
-    "--output-directory",
-    metavar="DIRECTORY",
-    help="Keep what is written under {data} here. [default: a new ./pinch-output-*, if anything is written]",
-)
-@click.option(
-    "--results-directory",
-    metavar="DIRECTORY",
-    help="Use this empty or absent directory as {results}. [default: a new one in $XDG_STATE_HOME/pinch]",
-)
-@click.option(
-    "--background-timeout",
-    metavar="SECONDS",
-    type=float,
-    help="How long to wait for background jobs after COMMAND has exited. Then they are killed, and status 0 "
-    f"becomes 74. [default: {DEFAULT_BACKGROUND_TIMEOUT_SECONDS:g}]",
-)
-@click.option(
-    "--kill-background", is_flag=True, help="Kill background jobs when COMMAND exits, and keep its status."
-)
-@click.option(
-    "--placeholder",
-    metavar="TEXT",
-    help="Replace every TEXT in COMMAND by the mounted version, and leave {data}, {url} and {results} as "
-    "they are. An empty TEXT replaces nothing.",
-)
-@click.option("--report", "report_file", type=click.File("wb", lazy=False), help="Write a JSON report here.")
-def command(
-    reference: str,
-    analysis: tuple[str, ...],
-    other_references: tuple[str, ...],
-    study: str | None,
-    task_name: str | None,
-    cache_budget: str | None,
-    max_fetch: str | None,
-    stall_timeout: float,
-    no_prefetch: bool,
-    no_mount: bool,
-    mount_path: str | None,
-    allow_setuid: bool,
-    output_directory: str | None,
-    results_directory: str | None,
-    background_timeout: float | None,
-    kill_background: bool,
-    placeholder: str | None,
-    report_file: BinaryIO | None,
-) -> None:
+def command(**parameters: Any) -> None:
     """Run COMMAND against one version of a dataset.
 
     Options after the start of COMMAND are its own. In an argument, {data} ($PINCH_DATA) is the mounted
@@ -130,75 +32,12 @@ def command(
     No process outlives the run. The exit status is COMMAND's own, 69 if data was unavailable, 74 if output
     may be incomplete, or 75 if the run was refused.
     """
-    started_at, run_id = time.time() - time.process_time(), create_run_id()  # It includes the imports.
-    task = None
-    try:
-        options = RunOptions(
-            reference,
-            analysis,
-            other_references,
-            is_mounted=not no_mount,
-            mount_path=mount_path,
-            output_directory=output_directory,
-            results_directory=results_directory,
-            placeholder=placeholder,
-            background_timeout_seconds=background_timeout,
-            kills_background=kill_background,
-            allows_setuid=allow_setuid,
-        )
-        plan = create_plan(options)
-        if study is not None or task_name is not None:
-            from pinch.tools.studies.task import TaskLauncher
-
-            task = TaskLauncher(study, task_name, options, run_id)
-        resolve_max_fetch(max_fetch, 0, 0)
-        if math.isnan(stall_timeout):
-            raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
-        budget_bytes = None if cache_budget is None else parse_size(cache_budget)
-        config, query = convert_client_file(read_client_file_once()), create_trace_query(list(analysis))
-        settings = AgentSettings(
-            config,
-            query,
-            budget_bytes,
-            max_fetch,
-            stall_timeout,
-            not no_prefetch,
-            inputs=describe_inputs(list(analysis), config),
-            enclosing_run=find_enclosing_run(),
-            memory_scope=create_memory_scope("launcher", os.getpid()),
-        )
-        report_path = (
-            f"/proc/self/fd/{report_file.fileno()}" if report_file else None
-        )  # `name` can be an int.
-        report, is_ended_by_terminal = launch_run(plan, settings, run_id, started_at, report_path, task)
-    except PinchError as error:
-        report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
-        if task:
-            task.end_attempt(report, started_at)
-        write_report(record_run(report, analysis, started_at, run_id), report_file)
-        raise
-    if task:
-        task.end_attempt(report, started_at)
-    with contextlib.suppress(OSError):  # Standard error is closed or full.
-        click.echo(report.format_summary(), err=True)
-    if report.status == "unavailable":
-        fail_enclosing_run(UnavailableError(f"a nested run has failed: {report.failure}"))
-    is_written = write_report(record_run(report, analysis, started_at, run_id), report_file)
-    if (is_ended_by_terminal or report.exit_status == 128 + signal.SIGINT) and is_parent_shell():
-        signal.signal(signal.SIGINT, signal.SIG_DFL)
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
-        signal.raise_signal(signal.SIGINT)
-    # Finalizing the interpreter would add to every run's time.
-    os._exit(report.exit_status or (0 if is_written else os.EX_IOERR))
+    run_command(**parameters)
 
 
-def write_report(report: Report, file: BinaryIO | None) -> bool:
-    """Return False after an error, which is printed."""
-    if file is not None:
-        try:
-            with open(file.fileno(), "wb", closefd=False) as output:  # `file` would flush again at exit.
-                output.write(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-        except OSError as error:
-            print_notice(f"cannot write the report {file.name}: {error.strerror}")
-            return False
-    return True
+command.params += [
+    click.Option(
+        [flag, name], metavar=metavar, is_flag=metavar is None, help=text, **CLICK_SETTINGS.get(flag, {})
+    )
+    for flag, (name, metavar, text) in OPTIONS.items()
+]

@@ -1,7 +1,7 @@
 """The first stage of `pinch run`: it connects to a replica, and forks the agent (journal/launch-time.md).
 
 The TCP handshake overlaps the imports that both processes need, such as msgspec and the messages. The fork
-follows those, so that the processes share them, and precedes the import of click.
+follows those, so that the processes share them, and precedes the parsing of the arguments.
 """
 
 import contextlib
