@@ -132,18 +132,19 @@ def check_backup(directory):
         run_pinch("metadata", "restore", directory / "metadata.backup", environment=environment)
         with Cluster(directory, 2, embedded_metadata=False) as cluster:
             cluster.wait_until_healthy()
-            # The replicas copy each version's only manifest page from the storage nodes in the background.
-            wait_until(lambda: count_replica_pages(cluster) == [len(trees)] * 3, "the manifest pages")
             listing = json.loads(cluster.run_pinch("versions", "--json").stdout)
             assert {item["version"]: item["tags"] for item in listing} == {
                 "study@1": ["paper"],
                 "study@2": [],
             }
             for label, tree in trees.items():
-                cluster.run_pinch("verify", label)
                 cluster.run_pinch("export", label, directory / label, "--processes=1")
                 assert describe_tree(directory / label) == tree, label
             check_tokens(cluster, "study@1/sub-1/raw.bin", trees["study@1"]["sub-1/raw.bin"][2])
+            # The replicas copy each version's only manifest page from the storage nodes in the background.
+            wait_until(lambda: count_replica_pages(cluster) == [len(trees)] * 3, "the manifest pages")
+            for label in trees:
+                cluster.run_pinch("verify", label)
     finally:
         stop_cluster(directory)
 

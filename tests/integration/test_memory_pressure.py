@@ -67,7 +67,10 @@ def are_children_idle(agent):
 
 
 @pytest.mark.parametrize(("interface", "budget"), [("mount", "128MiB"), ("handles", "64MiB")])
-def test_cache_and_prediction_process_yield_to_the_analysis(cluster, tmp_path, interface, budget):
+@pytest.mark.parametrize("is_disk_failing", [False, True])
+def test_cache_and_prediction_process_yield_to_the_analysis(
+    cluster, tmp_path, interface, budget, is_disk_failing
+):
     content = create_random_bytes(CONTENT_BYTES, 1)
     version = cluster.publish_files({"data.bin": content})
     expected_checksum = 0
@@ -85,11 +88,14 @@ def test_cache_and_prediction_process_yield_to_the_analysis(cluster, tmp_path, i
 
         assert analysis.process.stdout.readline() == "\n"
         agent = analysis.get_children()[0]
-        # Writes to the disk tier fail, so that the blocks stay in memory that the kernel cannot reclaim.
-        resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (MIB, MIB))
+        if is_disk_failing:  # The blocks then stay in memory that the kernel cannot reclaim.
+            resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (MIB, MIB))
         run_next_phase()
         wait_until(lambda: has_prediction_process(agent))
-        wait_until(lambda: cgroup.get_unreclaimable_bytes() > 80 * MIB, "the prediction process's imports")
+        if is_disk_failing:
+            wait_until(lambda: cgroup.get_unreclaimable_bytes() > 80 * MIB, "a full memory tier")
+        else:
+            wait_until(lambda: are_children_idle(agent), "the prediction process's imports")
         run_next_phase()
         wait_until(lambda: not has_prediction_process(agent), "the end of the prediction process")
         run_next_phase()

@@ -333,11 +333,14 @@ def test_cache_above_the_file_size_limit_is_refused(cluster, version, tmp_path, 
     assert "`ulimit -f` allows" in stderr and "Traceback" not in stderr
 
 
-@pytest.mark.parametrize("file_count", [1, 2])
+@pytest.mark.parametrize(("file_count", "is_buffered"), [(1, False), (1, True), (2, True)])
 def test_run_starts_if_its_scratch_disk_hangs_after_a_first_file(
-    cluster, version, tmp_path, scratch_directory, file_count
+    cluster, version, tmp_path, scratch_directory, file_count, is_buffered
 ):
-    """The disk is frozen once the agent has created the file of its probe, or that of its cache."""
+    """The disk is frozen once the agent has created the file of its probe, or that of its cache.
+
+    Only a buffered tier has a probe.
+    """
     (site_directory := tmp_path / "site").mkdir()
     (site_directory / "sitecustomize.py").write_text(
         f"""if True:
@@ -353,8 +356,10 @@ def test_run_starts_if_its_scratch_disk_hangs_after_a_first_file(
         """
     )
     variables = {"PINCH_CACHE_DIR": str(scratch_directory), "PYTHONPATH": str(site_directory)}
+    if not is_buffered:
+        variables["SLURM_MEM_PER_NODE"] = "64"
     options = ["--cache-budget", "200MiB"]
-    with create_memory_cgroup(256 * MIB) as cgroup:
+    with create_memory_cgroup((256 if is_buffered else 2048) * MIB) as cgroup:
         try:
             prefix = cgroup.build_prefix()
             outcome = Analysis(

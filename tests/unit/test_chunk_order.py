@@ -78,7 +78,8 @@ def test_random_chunks_waste_little(tmp_path):
     assert result.unused_blocks <= 0.1 * result.fetched_blocks
 
 
-def test_forecasts_are_ignored_while_most_of_their_blocks_go_unused(tmp_path):
+@pytest.mark.parametrize("source", ["shift.chunks", "lookahead"])
+def test_forecasts_are_ignored_while_most_of_their_blocks_go_unused(tmp_path, source):
     size, generator = 1_400_000_000, np.random.default_rng(0)
     with (tmp_path / "probe.bin").open("wb") as file:
         file.truncate(size)
@@ -88,10 +89,10 @@ def test_forecasts_are_ignored_while_most_of_their_blocks_go_unused(tmp_path):
     def forecast_wrongly():
         extents = [("probe.bin", int(offset), 1) for offset in generator.integers(0, size, 100)]
         forecast_id = next(forecast_ids)
-        yield Forecast(forecast_id, [forecast_id - 1], extents, len(extents), 3, False, "shift.chunks")
+        yield Forecast(forecast_id, [forecast_id - 1], extents, len(extents), 3, False, source)
 
     simulation.engine.iterate_forecasts = forecast_wrongly
     offsets = np.sort(generator.integers(0, size - 70_000, 200)).tolist()
     result = simulation.run([Read(b"probe.bin", offset, 69_300, 0.0007) for offset in offsets])
     assert len(simulation.forecasts) > 50
-    assert result.statistics["shift.chunks"].prefetched_blocks < 1500
+    assert result.statistics[source].prefetched_blocks < 1500

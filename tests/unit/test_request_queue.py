@@ -1,7 +1,7 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from pinch.model.chunk_request import RangeRequest
+from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, IS_REDIRECTED, RangeRequest
 from pinch.server.storage.request_queue import LOOKAHEAD_BLOCKS, MAX_OVERTAKE_COUNT, RequestQueue
 
 OTHER_REQUEST = b"GET /v1/map HTTP/1.1\r\nAuthorization: Pinch-2 token\r\n\r\n"
@@ -13,11 +13,13 @@ REQUESTS = st.builds(
     st.integers(1, 64),
     st.integers(0, 1000),
     st.booleans(),
-    sharing=st.just(0),
-    hold_milliseconds=st.just(0),
+    sharing=st.sampled_from(
+        [0, ACCEPTS_PEERS, ACCEPTS_CACHES, ACCEPTS_PEERS | ACCEPTS_CACHES, IS_REDIRECTED]
+    ),
+    hold_milliseconds=st.integers(0, 60_000),
     replica_index=st.none() | st.integers(0, 3),
     chunk_size=st.integers(0, 4 << 20),
-)
+).map(lambda request: request if request.sharing else request._replace(hold_milliseconds=0))
 
 
 def format_request(request):

@@ -152,7 +152,7 @@ def check_invariants(scheduler, budget, requests):
 
 @pytest.mark.parametrize("resize_probability", [0, 0.1])
 @given(st.integers(0, 1 << 32), st.sampled_from([(4, 4), (8, 4), (12, 8), (32, 32)]), st.integers(1, 12))
-@settings(derandomize=True, max_examples=40, deadline=None)
+@settings(derandomize=True, max_examples=80, deadline=None)  # Half of them have a slow disk.
 def test_every_request_gets_its_blocks_within_the_slots(resize_probability, seed, sizes, reader_count):
     generator = random.Random(seed)
     budget = divide_budget(sizes[0] * MIB, sizes[1] * MIB)

@@ -1,9 +1,14 @@
+import asyncio
+from collections import deque
+from unittest.mock import Mock
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pinch.common.errors import AdmissionError
 from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.worker.shared_agent.cache import SharedCache
 from pinch.worker.shared_agent.layout import create_layout
 from pinch.worker.shared_agent.store import SLOT_TABLE_BYTES, BlockStore, Lane, create_block_name
 
@@ -61,6 +66,22 @@ def test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache(st
         for lane in lanes[:: 1 if number % 16 else -1]:
             count_hits(lane, range(number, number + 8))
     assert count_hits(Lane(store, 0), range(2 * SLOT_COUNT + SLOT_COUNT // 4)) >= SLOT_COUNT // 2
+
+
+async def test_failed_write_stores_no_block_and_the_written_slots_are_reused(store):
+    stored_count = SLOT_COUNT // 4
+
+    def write_slots(slots, disk_slots, on_result):
+        on_result({slot for slot in disk_slots if slot < stored_count})
+
+    for numbers in range(SLOT_COUNT), range(1000, 1000 + stored_count):
+        cache = Mock(_lane=Lane(store, 0), _loop=asyncio.get_running_loop())
+        cache._arena.get_key, cache._copier.write_slots = int, write_slots
+        for number in numbers:
+            cache._unwritten = deque([(*create_block(number), number, number)])
+            await SharedCache._write_blocks(cache)
+        assert store.count_blocks() == stored_count
+    assert all(store.find_slot(create_block(number)[0]) is not None for number in numbers)
 
 
 def test_full_disk_is_a_smaller_cache(store):
