@@ -33,3 +33,30 @@ These tests stay weaker. A number is that of the contract that removes the behav
 | test_full_disk_has_not_failed no longer requires the same epoch; test_shared_agent waits for the agent's descriptors to close | no rule; I judge both sound |
 | A killed `pinch run` leaves an empty results directory (test_batch_jobs) | 12 |
 | Tests without node faults have 5 times the product's node timeouts, so they cannot show an ordinary operation that exceeds one | no rule |
+
+## Changes since 70e357c
+
+A model that wrote none of them read each modified or deleted test, and four edits just before 70e357c: the continued fetch count, the request queue,
+the forced unmount and the backup's wait. It also read the tests that replaced those of `MemoryShare`, which are as strict.
+
+It restored these cases, and the product passes them: memory pressure with a working disk, a hang at the start of a direct disk tier, wrong forecasts of lookahead,
+a failed write to the shared cache (the test fails without `record_failed_write`), shared requests in the queue, the scheduler's examples with a fast disk,
+reads directly after a restore, and a launcher without `ssl`.
+
+These tests stay weaker:
+
+| Test or assertion | Reason |
+|---|---|
+| test_a_scattered_window_is_about_one_access_of_its_length runs without lookahead | **A regression of 5db2eb6.** With lookahead, `bytes_read` is 1.10 to 1.24 times the windows, and 1.63 to 1.88 times if the reader sleeps after each (real, 6 and 4 runs). The bound is 1.2. The data is right |
+| test_index_inference is deleted. No simulation bounds the misses and the waste of its analyses of spikes, trials, TIFF frames, cutouts and cohorts, or of its recorded page faults | The fit is deleted, and recorded reads cannot drive lookahead, whose tests use synthetic loops. The order of chunks keeps its tests |
+| A corrupt index: the test checks the other index's values, no longer a forecast | The same |
+| A trace of another run no longer predicts a different subject. The replacement reads 12 subjects in one run, so its first misses weigh less than those of 2 did | Removed in 054911f |
+| An append finds rot only with `--verify-base` | Contract 15. A new test shows that the scrub finds it |
+| The tests of an unreachable cluster set a short stall timeout | Admission now waits for that timeout |
+| A run whose scratch disk hangs at its start has the suite's timeout, no longer 15 s | That bound was in an expected failure. The test now checks the data too |
+| The request queue bounds its previews for each class, and demand may overtake prefetch | By design. A new test bounds the overtaking |
+| The scheduler's property test counts the retired slots, but no longer checks which they are | It still checks that no slot has two uses |
+| Nothing bounds a tiny worker's memory tier to 7 to 26 MiB, or delays its prediction process | Removed in 63d2af1. Tests in a cgroup check that nothing is killed |
+| After a restore, `pinch verify` runs only once the replicas have copied the manifest pages | Until then it reports them as missing, as the runbook says. The product is unchanged |
+| The forced unmount waits for the `RELEASE` of a written file | The unmount could drop it. "Outside the promises" |
+| test_continued_fetch_count no longer has a second agent after the run | Contract 2 |

@@ -20,7 +20,7 @@ READ_PATH_MODULES = {"pinch.policy.scheduler.scheduler", "pinch.worker.fetch.fet
         (
             "pinch.cli._run, pinch.worker.run.launcher, pinch.worker.mount.run_server",
             145,
-            {"asyncio", "click"},
+            {"asyncio", "click", "ssl"},
         ),
         ("pinch.worker.agent.lifetime, pinch.worker.agent.agent", 150, {"click"}),
     ],
