@@ -52,6 +52,14 @@ def test_root_directory_has_the_same_attributes_with_a_user_namespace(run_script
     assert run_script("user", script).stdout == run_script("root", script).stdout
 
 
+def test_unexpected_error_in_the_admission_ends_the_run(run_script, label, job_directory):
+    (job_directory / "sitecustomize.py").write_text(
+        "from pinch.worker.agent import admission; admission.request_admission = None"
+    )
+    assert run_script("root", f"pinch run {label} -- {ANALYSIS} || echo $?").stdout == "69\n"
+    assert not (job_directory / "started").exists()
+
+
 @pytest.mark.parametrize(
     ("variable", "options", "expected_status"),
     [

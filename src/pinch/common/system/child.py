@@ -16,7 +16,7 @@ PROCESS_LIMIT_MESSAGE = "cannot start a process: raise `ulimit -u`, or the limit
 
 
 def reserve_standard_descriptors() -> None:
-    """A standard stream that is closed must not lend its number to a descriptor that a Child keeps."""
+    """A standard stream that is closed must not lend its number to another file or socket."""
     while (null_descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
         pass
     os.close(null_descriptor)

@@ -139,8 +139,11 @@ async def serve(
             await agent.wait_for_programs()
 
     async def announce_admission() -> None:
-        admission = await find_certain_admission(launch.settings, budget, admissions)
-        send_announcement(owner, admission.version if admission else None)
+        admission = None
+        try:
+            admission = await find_certain_admission(launch.settings, budget, admissions)
+        finally:  # After an unexpected exception, the launcher's OpenVersion raises it again.
+            send_announcement(owner, admission.version if admission else None)
         if admission:
             admissions.open_node_connections(admission)
 

@@ -20,6 +20,7 @@ read_client_file_once = functools.cache(read_client_file)
 
 def fork_spare_agent() -> None:
     """Fork the process that `start_agent` will use, unless a shared agent is running."""
+    reserve_standard_descriptors()
     if connection := connect_to_shared_agent():
         connection.close()
         return
@@ -27,7 +28,6 @@ def fork_spare_agent() -> None:
         file = read_client_file_once()
         match file.table.get("metadata_addresses"):
             case [*addresses] if addresses and all(isinstance(address, str) for address in addresses):
-                reserve_standard_descriptors()
                 early_connection = EarlyConnection(addresses)
                 with early_connection.connect_before_fork() as descriptors:
                     from pinch.common.config import convert_client_file
