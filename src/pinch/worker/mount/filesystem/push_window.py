@@ -46,7 +46,8 @@ class PushWindow:
         node_id, forecast, has_skipped = window.node_id, self.forecast, False
         for index, item in enumerate(itertools.islice(forecast, MAX_SKIPPED_COUNT)):
             if item.start - 2 * PAGESIZE < offset < item.end and item.node_id == node_id:
-                self._confirm_batch(item, has_skipped or offset > item.start + MAX_PADDING_BYTES)
+                is_late = offset > item.start + MAX_PADDING_BYTES and not self._is_near_batch(node_id, offset)
+                self._confirm_batch(item, has_skipped or is_late)
                 for _ in range(index):
                     forecast.popleft()
                 self._ordered_bytes += window.end - window.start

@@ -22,9 +22,8 @@ from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.speculation import is_near_limit
 from pinch.worker.mount.fuse.kernel import OperationError
 
-CPUS_PER_THREAD = (
-    2  # A push moves work to another CPU, but saves none. With more faulting threads, it pauses.
-)
+# A push moves work to another CPU, but saves none. So it pauses while too many threads fault.
+CPUS_PER_THREAD = 2
 PAUSE_SECONDS = 1.0
 MAX_IDLE_SECONDS = 1.0
 MAX_UNMATCHED_COUNT = 4
