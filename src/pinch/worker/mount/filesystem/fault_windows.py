@@ -18,8 +18,9 @@ MAX_WINDOW_BYTES = 1 << 20
 MAX_BACKWARD_BYTES = 128 << 10
 # Extents shorter than MIN_WINDOW_BYTES get an aligned window. It serves nearby lookups from the same block.
 ALIGNED_WINDOW_BYTES = BLOCK_BYTES // 2
-# It is a whole block if most faults are in or after one of this many earlier blocks, like rows read in turn.
-MAX_REMEMBERED_BLOCK_COUNT = 4096
+# It is a whole block if most faults are next to one of this many earlier windows, like rows read in turn.
+MAX_REMEMBERED_COUNT = 4096
+REVISIT_WEIGHT = 1 / 32
 MAX_RECENT_COUNT = 16
 # A continuation reads this share of the extent so far, which bounds the unused bytes at its end.
 CONTINUATION_SHARE = 1 / 4
@@ -42,7 +43,7 @@ class FaultWindows:
         self._decrease, self._increase = MIN_DECREASE, MAX_CHANGE
         self._has_increased = True  # Since the last new extent.
         self._recent: deque[FaultExtent] = deque(maxlen=MAX_RECENT_COUNT)  # Newest first.
-        self._block_ids: set[int] = set()  # Of aligned windows. All copies share it, to bound its memory.
+        self._half_ids: set[int] = set()  # Of aligned windows. All copies share it, to bound its memory.
         self._revisit_share = 0.0
 
     def copy_estimate(self) -> "FaultWindows":
@@ -85,14 +86,14 @@ class FaultWindows:
         return FaultExtent(offset, offset, start + length), start, start + length
 
     def _is_revisiting(self, offset: int) -> bool:
-        block_ids, block_id = self._block_ids, (id(self) << 32) + offset // BLOCK_BYTES
-        self._revisit_share += (
-            (block_id in block_ids or block_id - 1 in block_ids) - self._revisit_share
-        ) / 32
-        if len(block_ids) >= MAX_REMEMBERED_BLOCK_COUNT:
-            block_ids.clear()
-        block_ids.add(block_id)
-        return self._revisit_share > 1 / 2
+        half_ids, half_id = self._half_ids, (id(self) << 32) + offset // ALIGNED_WINDOW_BYTES
+        is_adjacent = half_id - 1 in half_ids or half_id ^ 1 in half_ids
+        self._revisit_share += (is_adjacent - self._revisit_share) * REVISIT_WEIGHT
+        if len(half_ids) >= MAX_REMEMBERED_COUNT:
+            half_ids.clear()
+        is_revisiting = self._revisit_share > 1 / 2
+        half_ids.add(half_id | is_revisiting)  # That of the window's last half block.
+        return is_revisiting
 
     def _continue_extent(self, extent: FaultExtent, offset: int) -> tuple[int, int]:
         share_bytes = (extent.end - extent.start) * CONTINUATION_SHARE
