@@ -26,13 +26,10 @@ def version(cluster):
     return cluster.publish_files({"data.bin": CONTENT})
 
 
-def compare_with_local_copy(cluster, version, directory, code, mode="read", variables=None):
+def compare_with_local_copy(cluster, version, directory, code, mode="read"):
     """Return the report of a run of `code` whose output equals that on a local copy."""
     options = [*OPTIONS, "--output-directory", directory / "output"]
-    arguments = ["{data}", mode]
-    outcome = Analysis(
-        cluster, version.label, PREAMBLE + code, directory, options, arguments, (), variables
-    ).finish()
+    outcome = Analysis(cluster, version.label, PREAMBLE + code, directory, options, ["{data}", mode]).finish()
     source = write_tree(directory / "source", {"data.bin": CONTENT})
     command = [sys.executable, write_script(directory, PREAMBLE + code), source, mode]
     assert outcome.stdout == subprocess.check_output(command, text=True)
@@ -45,10 +42,20 @@ def test_a_scattered_window_is_about_one_access_of_its_length(cluster, version, 
     for index in generator.sample(range(200), 200):
         print(zlib.crc32(view[index * 330_000 :][:69_300]))
     """
-    # Lookahead's ranges are whole blocks, which would be pushed and recorded instead of the windows.
-    report = compare_with_local_copy(cluster, version, tmp_path, code, mode, {"PINCH_LOOKAHEAD": "off"})
+    report = compare_with_local_copy(cluster, version, tmp_path, code, mode)
     assert report["read_count"] < 1.6 * 200
     assert report["bytes_read"] < 1.2 * 200 * 69_300
+
+
+def test_pushed_window_counts_about_its_length_as_read(cluster, tmp_path):
+    """The pauses let lookahead find the list, and its ranges are whole blocks."""
+    code = """
+    for index in generator.sample(range(200), 200):
+        print(zlib.crc32(view[index * 330_000 :][:69_300]))
+        time.sleep(0.01)
+    """
+    report = compare_with_local_copy(cluster, cluster.publish_files({"data.bin": CONTENT}), tmp_path, code)
+    assert 0.9 < report["bytes_read"] / (200 * 69_300) < 1.2
 
 
 def test_threads_that_fault_on_the_same_pages_read_the_right_bytes(cluster, version, tmp_path):

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.access import ORDINAL_BITS, ORDINAL_MASK, Access, get_block_keys
+from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
 from pinch.worker.agent.driver import Driver, describe_block
 from pinch.worker.agent.limit_stalls import LimitStalls
@@ -22,6 +23,7 @@ from pinch.worker.ipc.messages import Demand, Done, Failure
 # A reader that is paused after its reply must not hold slots that others need.
 PIN_LEASE_SECONDS = 2
 MAX_DEFERRED_RECORD_COUNT = 4096
+MAX_PADDING_BYTES = 4 * BLOCK_BYTES
 MAX_BATCH_RECORD_COUNT = 96
 MAX_NEW_RECORD_SHARE = 0.25
 MIN_POLL_SECONDS = 0.002
@@ -54,12 +56,13 @@ class ReadTracker:
         self._scheduler_ids = itertools.count()
         self._deferred_records: deque[Record] = deque(maxlen=MAX_DEFERRED_RECORD_COUNT)
         self._last_keys = range(0)
+        self._observed_length = 0  # Of the last hit that was not inferred.
         self._merger = ScanMerger()
 
     def add_hits(self, records: list[Record]) -> None:
         record = self._services.record
         record.read_count += len(records)
-        record.bytes_read += sum(item[3] for item in records)
+        record.bytes_read += self._estimate_read_bytes(records)
         # Larger batches cost less CPU for each hit, and a window covers several round trips.
         max_seconds = min(self._services.scheduler.link.round_trip_seconds / 2, MAX_ACTIVE_POLL_SECONDS)
         self.poll_seconds = max(min(self.poll_seconds * 1.1, max_seconds), MIN_POLL_SECONDS)
@@ -148,6 +151,19 @@ class ReadTracker:
                 self._services.schedule_step()
             elif miss in self._stalls:
                 self._admit_miss(miss)
+
+    def _estimate_read_bytes(self, records: list[Record]) -> int:
+        """A pushed range that was rounded to blocks counts like the fault before it."""
+        total_bytes = 0
+        for _, _, offset, length, stream in records:
+            if stream < INFERRED_FLAG:
+                self._observed_length = length
+            elif (
+                not (offset | length) % BLOCK_BYTES and 0 < length - self._observed_length < MAX_PADDING_BYTES
+            ):
+                length = self._observed_length
+            total_bytes += length
+        return total_bytes
 
     def _observe_hits(self) -> None:
         pending = self._deferred_records

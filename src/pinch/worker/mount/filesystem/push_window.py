@@ -43,19 +43,19 @@ class PushWindow:
 
     def add_window(self, window: FileRange, offset: int) -> None:
         """Record the range that is read for a fault at `offset`, outside of the pushed pages."""
-        node_id, forecast, has_skipped = window.node_id, self.forecast, False
+        node_id, forecast = window.node_id, self.forecast
         for index, item in enumerate(itertools.islice(forecast, MAX_SKIPPED_COUNT)):
             if item.start - 2 * PAGESIZE < offset < item.end and item.node_id == node_id:
-                is_late = offset > item.start + MAX_PADDING_BYTES and not self._is_near_batch(node_id, offset)
-                self._confirm_batch(item, has_skipped or is_late)
+                skipped = [other[:2] for other in itertools.islice(forecast, index)]
+                skipped += [(node_id, offset)] * (offset > item.start + MAX_PADDING_BYTES)
+                # The pages of a range that overlaps an earlier one may be present.
+                self._confirm_batch(item, not all(itertools.starmap(self._is_near_batch, skipped)))
                 for _ in range(index):
                     forecast.popleft()
                 self._ordered_bytes += window.end - window.start
                 self._fault_window = window
                 self._advance_forecast(window)
                 return
-            # The pages of a range that overlaps an earlier one may be present.
-            has_skipped = has_skipped or not self._is_near_batch(item.node_id, item.start)
         last = self._fault_window
         if (
             last.start <= offset < last.end + BLOCK_BYTES

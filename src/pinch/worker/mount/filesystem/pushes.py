@@ -69,8 +69,11 @@ class Pushes:
         with self._lock:
             thread = self._threads.get(thread_id) or self._add_thread(thread_id, now)
             if thread:
-                self.due_threads[thread_id], thread.fault_time = thread, now
+                thread.fault_time = now
                 thread.window.add_window(window, offset)
+                is_waiting = thread.window.unmatched_count > MAX_UNMATCHED_COUNT and now < thread.request_time
+                if self._requested_thread_ids or not is_waiting:
+                    self.due_threads[thread_id] = thread
 
     def record_loss(self, thread_id: int) -> None:
         """Memory is short, or the thread maps a handle with direct I/O again, which drops all pages."""
