@@ -47,7 +47,6 @@ These tests stay weaker:
 
 | Test or assertion | Reason |
 |---|---|
-| test_a_scattered_window_is_about_one_access_of_its_length runs without lookahead | **A regression of 5db2eb6.** With lookahead, `bytes_read` is 1.10 to 1.24 times the windows, and 1.63 to 1.88 times if the reader sleeps after each (real, 6 and 4 runs). The bound is 1.2. The data is right |
 | test_index_inference is deleted. No simulation bounds the misses and the waste of its analyses of spikes, trials, TIFF frames, cutouts and cohorts, or of its recorded page faults | The fit is deleted, and recorded reads cannot drive lookahead, whose tests use synthetic loops. The order of chunks keeps its tests |
 | A corrupt index: the test checks the other index's values, no longer a forecast | The same |
 | A trace of another run no longer predicts a different subject. The replacement reads 12 subjects in one run, so its first misses weigh less than those of 2 did | Removed in 054911f |
