@@ -386,7 +386,14 @@ class Fetcher:
             elif silence > silence_limit:
                 silent_sources.add(source)
                 source.record_failure(now)
-        for transfer in sorted(self._transfers, key=lambda transfer: not transfer.is_awaited):
+        awaited: list[Transfer] = []
+        others: list[Transfer] = []
+        for transfer in self._transfers:
+            if transfer.is_awaited:
+                awaited.append(transfer)
+            elif silent_sources or not transfer.is_first_attempt:
+                others.append(transfer)
+        for transfer in awaited + others:
             transfer.record_progress(data_times, now, CHECK_INTERVAL_SECONDS)
             self._check_transfer(transfer, now, lag_seconds, silent_sources)
         self._check_time = None

@@ -85,6 +85,12 @@ class Transfer:
         return bool(self.missing_indexes) and self.receiver.is_awaited(self.missing_indexes)
 
     @property
+    def is_first_attempt(self) -> bool:
+        """Whether it waits for the first source that it asked, and no reader has waited for it."""
+        has_history = self.round_count or self.redirect_count or self.awaited_since is not None
+        return not has_history and len(self.tried_sources) == len(self.active_sources) == 1
+
+    @property
     def may_redirect(self) -> bool:
         return self.slots is not None and not self.holders and self.redirect_count < MAX_REDIRECT_COUNT
 
