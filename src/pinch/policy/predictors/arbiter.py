@@ -21,6 +21,7 @@ from pinch.policy.scheduler.plan import (
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.scheduler.tracker import NewBlocks
 
+MIN_FORECAST_ACCURACY = 0.5
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MAX_IDLE_REQUEST_COUNT = 4
 MIN_ECONOMICAL_ACCURACY = 0.4
@@ -225,7 +226,11 @@ class Arbiter:
 def is_reliable(plan: Plan) -> bool:
     """Popular blocks confirm any known sequence, so its plan must be accurate and ahead of the reader."""
     is_guess = plan.prediction.priority > Priority.LOOKAHEAD
-    is_ahead = plan.accuracy > TRUSTED_ACCURACY and plan.has_pinned_read
+    # The margins of a small read's forecast often reach into a block that is not read.
+    has_margins = plan.prediction.priority == Priority.LOOKAHEAD and plan.confirmed_count >= PROVEN_BLOCKS
+    is_ahead = (
+        plan.accuracy > (MIN_FORECAST_ACCURACY if has_margins else TRUSTED_ACCURACY) and plan.has_pinned_read
+    )
     return plan.has_explained_read and plan.credit > 0 and (is_guess or is_ahead)
 
 
