@@ -18,7 +18,7 @@ from pinch.policy.scheduler.tracker import BATCH_BLOCKS, PlanTracker
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
 MIN_FRAMED_WINDOW_BLOCKS = 4 * FRAME_BLOCKS  # A window of this size ends at the end of a frame.
-LEAD_LATENCY_MULTIPLE = 3
+LEAD_MARGIN_MULTIPLE = 2  # A window covers the latency of a fetch, and a margin of this many more.
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
 
 
@@ -85,7 +85,10 @@ class Prefetcher:
         lead_count = plan.lead_count
         # Waiting for a batch lets adjacent blocks share a request.
         min_count = max(1, min(BATCH_BLOCKS, lead_count // 4))
-        required_count = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * self.link.latency_seconds + 0.01)
+        # The margin does not grow with a queue, since a larger window would only lengthen that queue.
+        latency_seconds = self.link.latency_seconds
+        margin_seconds = LEAD_MARGIN_MULTIPLE * min(latency_seconds, 2 * self.link.round_trip_seconds) + 0.01
+        required_count = plan.get_required_blocks(latency_seconds + margin_seconds)
         count = min(
             max(required_count - lead_count, self._count_spare_slots(plan)),
             self._get_credit(plan, block_clock) - plan.pinned_count,
