@@ -166,7 +166,9 @@ class Arbiter:
         """`best` has missed for lack of slots. Take those of plans that name only a part of what it names."""
         for plan in plans:
             is_partial = not plan.has_explained_read and plan.prediction.priority >= Priority.REPLAY
-            if is_partial and plan.pinned_count > max(best.pinned_count, PROVEN_BLOCKS):
+            # The windows of page faults differ a little between two runs of one command.
+            is_rerun = plan.is_trusted and plan.prediction.knows_reuse and not plan.prediction.is_open_ended
+            if is_partial and not is_rerun and plan.pinned_count > max(best.pinned_count, PROVEN_BLOCKS):
                 self._scheduler.cancel_plan(plan)
 
     def _cancel_unaffordable_plans(self) -> None:
