@@ -15,8 +15,8 @@ MANIFEST = create_manifest({b"small.bin": 100 * MIB, b"a.bin": 600 * MIB, b"b.bi
 BUDGET = divide_budget(128 * MIB, 32 * MIB)
 
 
-def create_simulation(is_quiet=True, link="wan", **options):
-    simulation = Simulation(MANIFEST, BUDGET, PROFILES[link], **options)
+def create_simulation(is_quiet=True, link="wan", manifest=MANIFEST, **options):
+    simulation = Simulation(manifest, BUDGET, PROFILES[link], **options)
     simulation.scheduler.link.min_round_trip_seconds = PROFILES[link].round_trip_seconds
     simulation.scheduler.link.is_cluster_quiet = is_quiet
     return simulation
@@ -128,3 +128,29 @@ def test_stream_yields_to_a_reader_that_overlaps_its_own_misses():
     simulation = create_simulation()
     simulation.run(reads[:32])
     assert 0 < simulation.run_readers(readers).statistics["density.stream"].prefetched_blocks < 1500
+
+
+def simulate_frame_sampler(select_frames, is_quiet=True):
+    """Read the frames that `select_frames` returns from each of 60 directories, in random order."""
+    rng, size = random.Random(0), 90 * KIB
+    videos = [
+        [b"video%02d/frame%05d.tif" % (video, frame) for frame in sorted(rng.sample(range(90_000), 120))]
+        for video in range(60)
+    ]
+    manifest = create_manifest({path: size for paths in videos for path in paths})
+    paths = [path for frames in rng.sample(videos, len(videos)) for path in select_frames(frames, rng)]
+    return create_simulation(is_quiet, manifest=manifest).run([Read(path, 0, size, 0.002) for path in paths])
+
+
+@pytest.mark.parametrize("is_quiet", [True, False])
+def test_sparse_sweep_of_each_directory_fetches_no_other_directory(is_quiet):
+    result = simulate_frame_sampler(
+        lambda frames, rng: [frames[start + rng.randrange(8)] for start in range(0, 120, 8)], is_quiet
+    )
+    assert result.fetched_blocks < 8.5 * result.distinct_blocks
+    assert not is_quiet or result.stall_seconds < 4
+
+
+def test_consecutive_frames_do_not_buy_their_directory():
+    result = simulate_frame_sampler(lambda frames, rng: frames[rng.randrange(40) :][:10])
+    assert result.fetched_blocks < 3 * result.distinct_blocks

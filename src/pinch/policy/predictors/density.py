@@ -25,6 +25,7 @@ from pinch.policy.predictors.paths import (
 from pinch.policy.predictors.price import STREAM_SHARE
 from pinch.policy.predictors.regions import Regions
 from pinch.policy.predictors.spaces import Space, get_space_key, measure_travel
+from pinch.policy.predictors.sweeps import DirectorySweeps
 from pinch.policy.scheduler.plan import Prediction
 
 SWEEP_SAMPLE_COUNT = 8
@@ -38,6 +39,7 @@ GROWTH_BLOCKS = 16  # Of a window for each read. The arbiter refunds the skipped
 MAX_STREAM_BLOCKS = 3 * BLOCKS_PER_CHUNK  # Of its first window.
 MAX_REORDER_COUNT = 8
 MAX_FOREIGN_FILE_COUNT = 16  # In a row, within a family's ordinals.
+STREAM_SOURCES = "density.stream", "density.sweep"
 
 
 def find_sweep_step(positions: list[float], max_step: float) -> float:
@@ -65,6 +67,7 @@ class DensityPredictor:
         self._history = history
         self._spaces: OrderedDict[Hashable, Space] = OrderedDict()  # Least recently read first.
         self.regions = Regions(history)
+        self._sweeps = DirectorySweeps()
         self._locality = MIN_LOCALITY  # The share of the recent samples that were near the last.
         self._missed_chunks: deque[tuple[int, int]] = deque(maxlen=BURST_MISS_COUNT)  # ordinal, index
 
@@ -77,18 +80,23 @@ class DensityPredictor:
             plan.prediction.priority == Priority.SHIFT and plan.prediction.is_confident and plan.credit
             for plan in read.plans
         )
+        if space.is_family and not is_regular:
+            self._sweeps.record_read(access)
         if is_regular or not read.may_search:
             return
         self._locality += (space.add_sample(access) - self._locality) / LOCALITY_READ_COUNT
         if not read.is_absent:
+            return
+        price = STREAM_SHARE * history.get_miss_price()
+        if space.is_family and (stream := self._predict_directory(space, access.stream, price)):
+            yield stream
             return
         if retentions := self.regions.buy_region(space, access.length):
             yield from retentions
             return
         if self._locality < MIN_LOCALITY:  # A burst or a sweep is then a coincidence.
             return
-        price = STREAM_SHARE * history.get_miss_price()
-        is_streamed = any(plan.prediction.source == "density.stream" for plan in read.plans)
+        is_streamed = any(plan.prediction.source in STREAM_SOURCES for plan in read.plans)
         if not is_streamed and (
             stream := self._predict_stream(space, price) or self._predict_files(space, price)
         ):
@@ -128,6 +136,15 @@ class DensityPredictor:
         return create_prediction(
             "density.stream", self._iterate_units(space, units), blocks, reorder_count, price
         )
+
+    def _predict_directory(self, space: Space, stream: int, price: float) -> Prediction | None:
+        ordinals = self._sweeps.buy_ordinals(stream, self._history.manifest, price / space.unit_blocks)
+        if not ordinals:
+            return None
+        extents = self._iterate_units(space, iter(ordinals))
+        prediction = create_prediction("density.sweep", extents, MAX_STREAM_BLOCKS, MAX_REORDER_COUNT, price)
+        prediction.key = prediction.source, stream  # The stream has left its previous directory.
+        return prediction
 
     def _predict_files(self, space: Space, price: float) -> Prediction | None:
         """At the first reads of a file, stream it and the next ones if the last of its kind paid for that."""
