@@ -181,6 +181,17 @@ def test_unmount_is_refused_under_an_idle_reader(cluster, version, tmp_path, cod
         assert mount.wait(TIMEOUT_SECONDS) == 0
 
 
+def test_unmount_succeeds_after_the_reader_of_a_mapping_has_exited(cluster, tmp_path):
+    """The server opens a mapped file through its own mount, and must close it again."""
+    version = cluster.publish_files({"mapped.bin": VALUES.tobytes()})
+    code = "import numpy, sys; print(numpy.memmap(sys.argv[1], int, 'r').sum())"
+    with start_mount(cluster, version, tmp_path) as mount:
+        command = [sys.executable, "-c", code, tmp_path / "data" / "mapped.bin"]
+        assert subprocess.check_output(command, text=True) == EXPECTED_OUTPUT
+        wait_until(lambda: subprocess.run(["fusermount3", "-uq", tmp_path / "data"]).returncode == 0)
+        assert mount.wait(TIMEOUT_SECONDS) == 0
+
+
 def test_interactive_shell_does_not_delay_a_stop(cluster, version, tmp_path):
     command = ["sh", "-c", "trap '' TTOU; echo data/*; read line"]
     with (

@@ -122,7 +122,7 @@ class Readahead:
                 os.close(descriptor)
 
     def _close_idle_files(self) -> None:
-        while self._has_closing_thread:
+        while True:
             time.sleep(self._idle_seconds)
             with self._lock:
                 for node_id, file in list(self._files.items()):
