@@ -1,6 +1,7 @@
 # The mount
 
 **Problem.** Every read through FUSE is a round trip between processes, and a failed read must never look like data.
+[mount-reads.md](mount-reads.md) has the later work on faults, polling and pushed pages.
 
 ## A reader like any other
 
