@@ -187,3 +187,26 @@ def test_corrupt_index_leaves_other_indexes_usable(tmp_path, name):
             column.path: column.read_values(0, min(column.row_count, 100)) for column in engine.list_columns()
         }
         assert values["rows.npy"].tolist() == rows.tolist()
+
+
+@pytest.mark.parametrize("shape", [(400_000,), (4000, 100)])
+def test_leaves_of_a_chunk_index_are_fetched_together(tmp_path, shape):
+    """A vector is also a column, so the root of its index is cached before its chunks are listed."""
+    with h5py.File(tmp_path / "data.h5", "w") as file:
+        dataset = file.create_dataset("data", data=np.ones(shape), chunks=(shape[0] // 1000, *shape[1:]))
+        offset = dataset.id.get_chunk_info(0).byte_offset
+    source, size, batch_sizes = DirectorySource(tmp_path), (tmp_path / "data.h5").stat().st_size, []
+    read_many = source.read_many
+    source.read_many = lambda extents: batch_sizes.append(len(extents)) or read_many(extents)
+    reads = [Read("data.h5", size, 0, 1 << 18, 0, False), Read("data.h5", size, offset, 1 << 14, 0, False)]
+    assert list(Catalog(source).locate_reads("data.h5", reads))
+    assert len(batch_sizes) == 1
+    assert batch_sizes[0] >= 1000 // 64
+
+
+@pytest.mark.parametrize(("file_count", "expected_column_count"), [(1, 1), (3, 0)])
+def test_series_of_large_text_files_is_not_parsed(tmp_path, file_count, expected_column_count):
+    paths = [f"pose-{index}.csv" for index in range(file_count)]
+    for path in paths:
+        (tmp_path / path).write_text("x\n" + "1234567.125\n" * 100_000)
+    assert len(decode_columns(tmp_path, *paths)) == expected_column_count

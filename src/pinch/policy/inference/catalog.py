@@ -21,13 +21,18 @@ MAX_PENDING_FILE_COUNT = 12
 MAX_TABLE_COUNT = 24
 MAX_TABLE_WIDTH = 32
 LARGE_TEXT_BYTES = 64 << 10
+MAX_LARGE_TEXT_COUNT = 1  # Between two searches. More are a loop's data, and each takes 0.1 s to parse.
+
+
+def is_text(path: str) -> bool:
+    return path.lower().endswith(TEXT_SUFFIXES)
 
 
 class Catalog:
     def __init__(self, source: Source) -> None:
         self._source = source
         self._decoders: OrderedDict[str, Decoder] = OrderedDict()
-        self._pending_sizes: dict[str, int] = {}  # Small files, which are decoded only if an index is sought.
+        self._pending_sizes: dict[str, int] = {}  # Of files that are decoded only if an index is sought.
         self._read_count = 0
         self._eviction_counts: dict[str, int] = {}  # The read count at each large decoder's eviction.
         self._large_kinds: dict[str, type[Decoder]] = {}
@@ -40,7 +45,7 @@ class Catalog:
         """See consecutive reads of one file or Zarr array, and yield what they touch in targets."""
         self._read_count += len(reads)
         size = reads[0].file_size if path == reads[0].path else None
-        if size is not None and size < MIN_TARGET_BYTES:
+        if size is not None and (size < MIN_TARGET_BYTES or is_text(path)):
             if path.lower().endswith((".npy", *TEXT_SUFFIXES, *HDF5_SUFFIXES)):
                 self._pending_sizes.pop(path, None)
                 self._pending_sizes = dict(
@@ -70,9 +75,13 @@ class Catalog:
     def list_columns(self) -> list[Column]:
         """Return the columns grouped by row count, most recently read first."""
         pending_sizes, self._pending_sizes = self._pending_sizes, {}
+        large_paths = [
+            path for path, size in pending_sizes.items() if is_text(path) and size > LARGE_TEXT_BYTES
+        ]
         for path, size in pending_sizes.items():
-            if small_decoder := self.get_decoder(path, size):
-                small_decoder.note_read(Read(path, size, 0, size, 0, None))
+            is_data = len(large_paths) > MAX_LARGE_TEXT_COUNT and path in large_paths
+            if not is_data and (pending_decoder := self.get_decoder(path, size)):
+                pending_decoder.note_read(Read(path, size, 0, size, 0, None))
         tables: dict[int, list[Column]] = {}
         for decoder in reversed(self._decoders.values()):
             for column in decoder.get_columns():
@@ -103,7 +112,7 @@ class Catalog:
                 decoder = Hdf5Decoder(self._source, path, size)
                 self._large_kinds[path] = Hdf5Decoder
                 return decoder
-            if name.endswith(TEXT_SUFFIXES):
+            if is_text(path):
                 decoder = TextDecoder(self._source, path, size)
                 if size > LARGE_TEXT_BYTES:
                     self._large_kinds[path] = TextDecoder

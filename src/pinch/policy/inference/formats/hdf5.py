@@ -58,11 +58,7 @@ class ChunkTable:
             records.extend((chunk.byte_offset, chunk.size, file.last_offset, *chunk.chunk_offset))
             return True if len(records) > self.chunk_count * (3 + len(shape)) else None
 
-        file.tree_rank = len(shape)
-        try:
-            dataset.id.chunk_iter(add_chunk)
-        finally:
-            file.tree_rank = 0
+        file.iterate_chunks(dataset, add_chunk)
         table = np.frombuffer(records, np.int64).reshape(-1, 3 + len(shape))
         indexes = np.ravel_multi_index(tuple((table[:, 3:] // chunk_shape).T), self._grid_shape)
         # Each chunk's offset, its size, and the offset of the index node that names it.
@@ -256,7 +252,7 @@ class Hdf5Decoder(Decoder):
             rates = self._read_rates(dataset)
             self._contiguous[name] = ContiguousArray(self.path, name, origin, shape, dtype.itemsize, rates)
         if columns and chunk_shape:
-            origin = dataset.id.chunk_iter(lambda chunk: chunk.byte_offset)
+            origin = self._raw.iterate_chunks(dataset, lambda chunk: chunk.byte_offset)
         if columns and origin is not None:
             self._unread_columns[name] = origin // BLOCK_BYTES
         self._columns[name] = columns

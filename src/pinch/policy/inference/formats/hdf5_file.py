@@ -4,6 +4,7 @@ import functools
 import io
 import os
 from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 from pinch.policy.inference.source import BLOCK_BYTES, Extent, Source, UnreadableError
@@ -25,7 +26,7 @@ class SourceFile(io.RawIOBase):
         self.requested_blocks: set[int] = set()  # Those that a prefetch has named.
         self.refused_block: int | None = None
         self.is_restricted = False
-        self.tree_rank = 0  # The rank of the dataset whose chunk B-tree is being walked.
+        self._tree_rank = 0  # The rank of the dataset whose chunk B-tree is being walked.
         self.recent_extents: deque[Extent] = deque(maxlen=RECENT_EXTENT_COUNT)
         self._source = source
         self._path = path
@@ -34,7 +35,8 @@ class SourceFile(io.RawIOBase):
         self._read_block = functools.lru_cache(CACHED_BLOCK_COUNT)(
             lambda block: source.read(path, block * BLOCK_BYTES, BLOCK_BYTES)
         )
-        self._nodes: dict[Extent, bytes] = {}  # The unread children of the last inner node.
+        self._siblings: dict[Extent, list[Extent]] = {}  # For each unfetched child of an inner node.
+        self._nodes: dict[Extent, bytes] = {}  # Children that have been fetched, but not read.
 
     @property
     def last_offset(self) -> int:
@@ -49,16 +51,28 @@ class SourceFile(io.RawIOBase):
         if self.is_restricted and block not in self.read_blocks and block not in self.requested_blocks:
             self.refused_block = block
             raise UnreadableError(f"the analysis has not read offset {self._position} of {self._path}")
-        data = self._nodes.pop((self._path, self._position, len(buffer)), None)
-        data = data or self._read_range(self._position, len(buffer))
-        if self.tree_rank and data.startswith(CHUNK_TREE_SIGNATURE) and data[5]:
+        extent = self._path, self._position, len(buffer)
+        if not self.is_restricted and (siblings := self._siblings.get(extent)):
             # The library would read the children of an inner node with one round trip each.
-            children = self.get_children(data, 8 * (self.tree_rank + 3))
-            self._nodes = dict(zip(children, self._source.read_many(children), strict=True))
+            self._siblings = {key: other for key, other in self._siblings.items() if other is not siblings}
+            self._nodes |= zip(siblings, self._source.read_many(siblings), strict=True)
+        data = self._nodes.pop(extent, None) or self._read_range(self._position, len(buffer))
+        if self._tree_rank and data.startswith(CHUNK_TREE_SIGNATURE) and data[5]:
+            # The library caches this node, so a later walk may start at its children.
+            children = self.get_children(data, 8 * (self._tree_rank + 3))
+            self._siblings |= dict.fromkeys(children, children)
         memoryview(buffer).cast("B")[: len(data)] = data
         self.recent_extents.append((self._path, self._position, len(data)))
         self._position += len(data)
         return len(data)
+
+    def iterate_chunks(self, dataset: Any, callback: Callable[[Any], Any]) -> Any:
+        """Call `callback` for each chunk of `dataset`, and return its first result that is not None."""
+        self._tree_rank = len(dataset.shape)
+        try:
+            return dataset.id.chunk_iter(callback)
+        finally:
+            self._tree_rank, self._nodes = 0, {}
 
     def _read_range(self, offset: int, length: int) -> bytes:
         """A value in the analysis's memory chose the requested blocks, and a byte offset would tell it."""
