@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 
 from pinch.policy.inference.engine import Engine
 from pinch.policy.inference.source import Read
+from pinch.policy.inference.targets import ContiguousArray
 from pinch.worker.ipc.memory_access import pin_process
 from pinch.worker.lookahead.containers import iterate_containers
 from pinch.worker.lookahead.files import find_name_rule, list_cores
@@ -31,6 +32,10 @@ FILE_SIZES = dict.fromkeys([*IMAGES, *(f"cells/cell_{index}.npy" for index in ra
 FILE_SIZES |= {f"trials/t{index:04}/{name}.dat": 30_000 for index in range(1500) for name in ("a", "b")}
 FILE_SIZES |= {f"sessions/day-{index}.bin": (2000 + 100 * index) * 100_000 + 128 for index in range(6)}
 FILE_SIZES |= {f"takes/take-{index:03}.bin": 60_000_000 for index in range(400)}
+FILE_SIZES |= {f"channels/{index}.dat": 80_000_000 for index in range(12)}
+FILE_SIZES |= {
+    f"clips/{clip:02}/frame-{index**2:05}.png": 30_000 for clip in range(25) for index in range(150 + clip)
+}
 LIST_IMAGES = (
     "import hashlib; from pathlib import Path; paths = sorted("
     "f'/data/images/class-{i % 4}/{hashlib.md5(bytes(i)).hexdigest()[:10]}.png' for i in range(3000))\n"
@@ -116,6 +121,15 @@ LOOPS = {
         for sample in draw_rows(100):
             for channel in range(4): read(channel * 200_000_000 + 100 * sample)
     """,
+    "one file for each channel": """
+        for sample in draw_rows(60):
+            for channel in range(12): read(80 * sample, path=f"channels/{channel}.dat")
+    """,
+    "ranks in one directory after another": """
+        for clip in generator.permutation(25).tolist():
+            for index in [5 * segment + random.randrange(5) for segment in range(30)]:
+                read_file(f"clips/{clip:02}/frame-{index**2:05}.png")
+    """,
     "compressed blocks": """
         starts = tuple(np.cumsum(generator.integers(28_000, 32_000, 20_000)).astype(complex))
         for index in generator.integers(0, 19_999, 300): read(starts[index].real)
@@ -124,6 +138,12 @@ LOOPS = {
         offsets = np.cumsum(generator.lognormal(11, 1, 5000).astype(int))
         for index in generator.permutation(4999)[:300].copy():
             read(offsets[index], int(offsets[index + 1] - offsets[index]))
+    """,
+    "ascending ragged rows in whole chunks": """
+        offsets = np.cumsum(generator.integers(8000, 26_000, 20_000))
+        for index in np.cumsum(generator.geometric(1 / 24, 700)):
+            first, last = offsets[index] // 54_000, offsets[index + 1] // 54_000
+            read(54_000 * first, int(54_000 * (last + 1 - first)))
     """,
     "starts and stops": """
         starts = 770 * draw_rows()
@@ -336,6 +356,35 @@ def test_values_that_are_read_from_a_file_one_by_one_are_forecast(tmp_path):
         for trial in csv.DictReader(open("{tmp_path}/trials.csv")): read(770 * int(trial["row"]))
     """
     assert run_loop(loop, list_file_columns=engine.list_columns).miss_count <= 8
+
+
+def test_rows_of_a_file_that_a_condition_keeps_are_forecast(tmp_path):
+    generator = np.random.default_rng(0)
+    rows = zip(generator.choice(list("abcdef"), 300), generator.integers(0, 1_000_000, 300), strict=True)
+    (tmp_path / "trials.csv").write_text("kind,row\n" + "".join(f"{kind},{row}\n" for kind, row in rows))
+    size, engine = (tmp_path / "trials.csv").stat().st_size, Engine(DirectorySource(tmp_path), ())
+    engine.add_reads([Read("trials.csv", size, 0, size, 0, False)])
+    loop = f"""
+        import csv
+        for kind in "db":
+            for trial in csv.DictReader(open("{tmp_path}/trials.csv")):
+                if trial["kind"] == kind: read(770 * int(trial["row"]))
+    """
+    outcome = run_loop(loop, list_file_columns=engine.list_columns)
+    assert outcome.miss_count <= 8
+    assert outcome.unused_share < 0.1
+
+
+def test_indexes_of_rows_are_found_after_two_steps():
+    array = ContiguousArray("signal.bin", "frames", 0, (1000, 500, 1000), 2)
+
+    def locate_rows(reads):
+        return [(read, array.locate(read.offset, read.length)[0]) for read in reads]
+
+    loop = "for row in [24, 56, 64, 96, 104, 144, 152, 168, 200, 224].copy(): read(row * 10**6, 4 * 10**6)"
+    outcome = run_loop(loop, locate_reads=locate_rows)
+    assert outcome.miss_count == 2
+    assert outcome.unused_share < 0.1
 
 
 def test_ascending_values_that_join_into_steps_are_forecast():

@@ -11,7 +11,7 @@ from pinch.policy.inference import source
 from pinch.policy.inference.protocol import PATH_ENCODING, Forecast
 from pinch.policy.predictors.arbiter import Arbiter
 from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
-from pinch.policy.predictors.history import History
+from pinch.policy.predictors.history import History, Run
 from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.scheduler.waste import SourceStatistics
@@ -48,9 +48,10 @@ class IndexPredictor:
         self._queue: deque[source.Read] = deque(maxlen=MAX_QUEUED_READ_COUNT)
         self._is_useful = False
         self._jump_count = 0.0
+        self._missed_run: Run | None = None  # The last that `_jump_count` counts.
         self._plans: dict[int, Plan] = {}
         self._pending_extents: dict[Plan, deque[source.Extent]] = {}  # Of plans that a forecast may continue.
-        self._miss_index = 0  # The access index of the last miss that started a run.
+        self._miss_index = 0  # The access index of the last miss outside a scan.
 
     def propose_plans(self, read: Observation) -> Proposals:
         """Forecasts arrive later, through `apply_forecast`."""
@@ -71,14 +72,22 @@ class IndexPredictor:
         is_missed = read.is_absent or is_loaded or (read.is_costly and not own_plans)
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
         self._queue_read(access, is_predicted, is_missed)
-        is_jump = self._history.run.access_count == 1
+        # A guess may have fetched the start of a run, and the rest of it still misses.
+        run = self._history.run
+        is_jump = run.access_count == 1 or (run.start > 0 and run.length < MIN_SCAN_BYTES)
         if is_missed and is_jump:
             self._miss_index = scheduler.access_index
         for plan in own_plans:
             self._limit_credit(plan)
         is_scan_start = not access.offset and access.file.entry.size >= MIN_SCAN_BYTES
-        if not self._is_useful and is_jump and is_missed and not is_scan_start:
-            self._jump_count += 1
+        if (
+            not self._is_useful
+            and is_jump
+            and is_missed
+            and not is_scan_start
+            and run is not self._missed_run
+        ):
+            self._jump_count, self._missed_run = self._jump_count + 1, run
             is_replaying = any(
                 plan.is_trusted and plan.prediction.priority < Priority.READ for plan in scheduler.plans
             )

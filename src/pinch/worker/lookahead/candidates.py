@@ -39,11 +39,12 @@ class Candidate(NamedTuple):
         return bool(self.column.axis_map.samples) and self.column.sequence.bounds.start == self.pairs[0][0]
 
     @property
-    def rank(self) -> tuple[bool, int, bool, int]:
+    def rank(self) -> tuple[bool, int, bool, bool, int]:
         """Slices of one array explain the same steps. A short one is a batch, and a long one the loop."""
         length = self.column.sequence.bounds.stop
         is_long = length >= MIN_HORIZON
-        return self.is_ordered, round(self.bits), is_long, -length if is_long else length
+        is_start = self.column.sequence.bounds.start == self.pairs[0][0]
+        return self.is_ordered, round(self.bits), is_long, is_start, -length if is_long else length
 
 
 def get_required_bits(sequence: Sequence) -> float:
@@ -70,6 +71,50 @@ def match_pattern(batch: Batch, space: Space, pattern: Pattern) -> Iterator[Cand
             yield Candidate(bits, Column(sequence, AxisMap(space, pattern.axis)), pairs, pattern.step_bits)
 
 
+def match_rows(batch: Batch, space: Space, steps: list[Step]) -> Iterator[Candidate]:
+    """Indexes of rows need no fitted map, so the first two steps of a loop can identify them."""
+    for axis in range(len(space.sizes)):
+        starts, stops = np.array([step.box[axis] for step in steps], np.float64).T[..., None]
+        for scale in filter(None, space.list_scales(axis) if starts[-1] != starts[-2] else ()):
+            lows, highs = (starts - space.tolerance + 1) / scale, (starts + space.tolerance) / scale
+            # The number of possible values is about the value itself, since small ones are common.
+            step_bits = np.log2(2 + starts[:, 0] / max(scale, space.tolerance))
+            masks = [(batch.values >= lows[row]) & (batch.values < highs[row]) for row in (-2, -1)]
+            for container in batch.find_containers(masks)[:NEIGHBOR_COUNT] if masks[1].any() else ():
+                sequence = container.rebase(container.bounds.start)
+                values = sequence.read_values(sequence.bounds[:RECENT_STEP_COUNT][:-1])
+                pairs = pair_first_values(
+                    (values >= lows) & (values < highs), (values >= lows) & (values < stops / scale)
+                )
+                bits = float(sum(step_bits[row] for _, row in pairs))
+                if len(pairs) > 1 and bits + LOOP_START_BITS >= MIN_CONTAINER_BITS:
+                    yield Candidate(
+                        bits + LOOP_START_BITS,
+                        Column(sequence, AxisMap(space, axis)),
+                        [(index, steps[row]) for index, row in pairs],
+                        bits / len(pairs),
+                    )
+
+
+def pair_first_values(is_start: Array, is_inside: Array) -> list[tuple[int, int]]:
+    """Return (column, row) pairs if the last steps (rows) are those of the first values (columns), in order.
+
+    Adjacent ranges join into one step, so the values inside a step are passed.
+    """
+    row_count, column_count = is_start.shape
+    if not (column_count and is_start[:, 0].any()):
+        return []
+    pairs, column = [], 0
+    for row in range(int(is_start[:, 0].argmax()), row_count):
+        if column == column_count or not is_start[row, column]:
+            return []
+        pairs.append((column, row))
+        column += 1
+        while column < column_count and is_inside[row, column]:
+            column += 1
+    return pairs
+
+
 def match_known_map(batch: Batch, history: StepHistory, miss: Step, previous: Cursor) -> Iterator[Candidate]:
     """A loop that restarts with other values has the same map, so one step can identify them."""
     old_sequence, axis_map, rule = previous.columns[0]
@@ -82,8 +127,9 @@ def match_known_map(batch: Batch, history: StepHistory, miss: Step, previous: Cu
     else:
         values = old_sequence.look_up_values(batch.values)
         indexes = np.flatnonzero(axis_map.match_starts(values, get_starts([miss], axis_map.axis))).tolist()
-    sequences = map(batch.get_sequence, indexes[: 16 * MAX_SEED_COUNT])
-    for sequence in sorted(sequences, key=lambda other: -other.bounds.start)[: 2 * MAX_SEED_COUNT]:
+    sequences = list(map(batch.get_sequence, indexes[: 32 * MAX_SEED_COUNT]))
+    sequences.sort(key=lambda other: (-other.bounds.start, len(other.bounds) != len(old_sequence.bounds)))
+    for sequence in sequences[: 2 * MAX_SEED_COUNT]:
         sequence = sequence.rebase(0, old_sequence.stride < 0 and sequence.bounds == UNBOUNDED)
         if old_sequence.table and not rule:
             sequence = sequence._replace(table=old_sequence.table)
@@ -125,7 +171,8 @@ def score_restart(column: Column, steps: list[Step], row: int, previous: Cursor)
     # Each earlier step that it does not explain has been another chance of a coincidence.
     bits -= 2 * math.log2(1 + steps.index(pairs[0][1]))
     # The array from which the loop's values were selected contains them too, but is denser.
-    old_jump = get_typical_jump(get_starts([step for _, step in previous.pairs], axis_map.axis))
+    old_steps = [sample.step for sample in axis_map.samples][-RECENT_STEP_COUNT:]
+    old_jump = get_typical_jump(get_starts(old_steps, axis_map.axis))
     jump_ratio = get_typical_jump(starts[-indexes.start :][: RECENT_STEP_COUNT // 2]) / old_jump
     return (bits - 3 * max(abs(math.log2(jump_ratio)) - 1, 0) if jump_ratio > 0 else 0), pairs
 

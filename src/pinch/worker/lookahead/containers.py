@@ -52,10 +52,16 @@ def iterate_containers(
     iterate_columns: IterateColumns | None = None,
     min_length: int = MIN_LENGTH,
     has_dictionaries: bool = False,
+    only_type: int = 0,
 ) -> Iterator[Sequence]:
-    """`iterate_columns` chooses the fields of the items that are objects. By default, numbers and names."""
+    """`iterate_columns` chooses the fields of the items that are objects. By default, numbers and names.
+
+    `only_type` is the address of the containers' type, or 0 for any.
+    """
     words = read_segment(memory, segment)
     starts = find_headers(words, min_length)
+    if only_type and not len(starts := starts[words[starts + 1] == only_type]):
+        return
     third, fourth, fifth, sixth = (words[starts + offset] for offset in range(2, 6))
     is_array = (sixth - fifth == WORD_BYTES * fourth) & (fourth >= 1) & (fourth <= 2)
     for start in starts[is_array].tolist():
@@ -145,7 +151,7 @@ def iterate_array_columns(
         if axes[0][1] == axes[1][0] * axes[1][1] and code not in FLOAT_CODES:  # Its rows may be batches.
             columns.append((data, axes[0][0] * axes[1][0], axes[1][1]))
     for start, length, stride in columns:
-        if length < min_length or not 0 < abs(stride) <= MAX_ITEM_BYTES:
+        if not min_length <= length < MAX_INTEGER or not 0 < abs(stride) <= MAX_ITEM_BYTES:
             continue
         sequence = Sequence(memory, start, stride, Encoding(POINTER), range(length), address)
         if code in INTEGER_CODES + FLOAT_CODES:

@@ -14,9 +14,9 @@ from pinch.worker.lookahead.file_keys import FileKeys
 from pinch.worker.lookahead.files import NameRule
 from pinch.worker.lookahead.mapping import START, AxisMap, Sample
 from pinch.worker.lookahead.matching import Pairs
-from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
+from pinch.worker.lookahead.sequences import UNBOUNDED, Run, Sequence
 from pinch.worker.lookahead.spaces import Box, JoinedSpace, get_volume
-from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, StepHistory, join_boxes
+from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, StepHistory, join_boxes, list_shared_paths
 
 MIN_HORIZON, MAX_HORIZON = 128, 2048  # In steps ahead of the foremost reader.
 MAX_SKIPPED_COUNT = 32  # Values that one reader may pass, because their data is cached or it filters them.
@@ -97,12 +97,12 @@ class Cursor:
 
     @property
     def needs_file_keys(self) -> bool:
-        return isinstance(self.history.space, JoinedSpace) and self.file_keys is None
+        return isinstance(self.history.space, JoinedSpace) and not (self.file_keys or self._list_paths())
 
     @property
     def is_useful(self) -> bool:
         """Whether its forecast of a step costs less than the miss that it avoids."""
-        if self.needs_file_keys:
+        if self.needs_file_keys or self.columns[0].axis_map.is_blurred:
             return False
         is_cheap = (
             self.history.space.is_bytes and self.error <= self.history.space.miss_cost / MAX_WASTE_FACTOR
@@ -113,17 +113,25 @@ class Cursor:
         self.columns.append(column)
         self.start_following()
 
-    def replace_columns(self, column: Column) -> None:
-        self.columns, self.model_columns = [column], []
+    def replace_columns(self, column: Column, pairs: Pairs) -> None:
+        self.columns, self.model_columns, self.pairs = [column], [], pairs
+        self._positions |= {step.stream: (index, step.number) for index, step in pairs}
+        self._read_indexes = {index for index in self._read_indexes if index < self._get_span().stop}
         self.start_following()
 
-    def read_keys(self) -> Array:
+    def read_keys(self, pairs: Pairs) -> Array:
         """Return the numbers that the first sequence itself holds for the steps of `pairs`."""
-        indexes = np.array([index for index, _ in self.pairs])
+        indexes = np.array([index for index, _ in pairs])
         keys: Array = self.columns[0].sequence.read_keys(range(indexes.min(), indexes.max() + 1))[
             indexes - indexes.min()
         ]
         return keys
+
+    def read_run(self, sequence: Sequence | None = None) -> Run:
+        """Return the items around the last step's. `sequence` may replace the first, with its indexes."""
+        sequence, index = sequence or self.columns[0].sequence, self.pairs[-1][0]
+        indexes = sequence.clip_indexes(index - MIN_HORIZON, index + MIN_HORIZON)
+        return Run(sequence.rebase(indexes.start), sequence.resolve_items(indexes))
 
     def start_following(self) -> None:
         """Read the values around the matched steps, and find the positions of the other readers."""
@@ -164,6 +172,8 @@ class Cursor:
         position = self._positions.get(step.stream)
         expected = position[0] + 1 if position else self._get_span().stop
         is_shared = len(self._positions) > 1 or position is None
+        if self.is_finished and not is_shared:  # A match with an earlier value is a step of the next loop.
+            mask[: max(expected - 1 - self._indexes.start, 0)] = False
         best_index, best_distance, best_cost = 0, np.inf, np.inf
         jump_index = self._jumps.pop(step.stream, None)
         if jump_index is not None and mask[max(jump_index - self._indexes.start, 0) :][1:3].any():
@@ -304,6 +314,9 @@ class Cursor:
             self.is_ordered,
         )
 
+    def _list_paths(self) -> list[str]:
+        return list_shared_paths(self.history.list_steps(stream=self.last_step.stream))
+
     def _estimate_used_share(self) -> float:
         """Return the share of a step's forecast that the step reads."""
         maps = [column.axis_map for column in self.columns if column.axis_map.side == START]
@@ -418,6 +431,9 @@ class Cursor:
         if isinstance(space, JoinedSpace) and self.file_keys:
             paths = [self.file_keys.get_path(indexes[rank]) for rank in ranks[:count] for _ in offsets]
             groups: Iterable[list[Extent]] = space.map_member_boxes(paths, boxes)
+        elif isinstance(space, JoinedSpace):
+            paths = [*self._list_paths()]
+            groups = ([*itertools.chain(*space.map_member_boxes(paths, [box] * len(paths)))] for box in boxes)
         else:
             groups = space.map_boxes(boxes) if boxes else ()
         for box_count, box_extents in enumerate(groups, 1):

@@ -32,7 +32,7 @@ from pinch.worker.lookahead.refinement import (
 )
 from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
-from pinch.worker.lookahead.sequences import Batch
+from pinch.worker.lookahead.sequences import Batch, create_batches
 from pinch.worker.lookahead.spaces import JoinedSpace, Space, get_joined_key
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, Step, StepHistory, Visit
 from pinch.worker.lookahead.tracks import Track
@@ -50,14 +50,17 @@ def get_suffix(step: Step) -> str:
 class SpaceTracks:
     """The tracks of one space: one for each way of grouping its reads into steps."""
 
-    def __init__(self, space: Space, model: Cursor | None) -> None:
-        """`model` has followed a similar space."""
+    def __init__(self, space: Space) -> None:
         self.space = space
-        self.tracks = {Grouping(): Track(StepHistory(space, Grouping()), None)}
-        if model is not None:
-            self.tracks[model.history.grouping] = Track(StepHistory(space, model.history.grouping), model)
+        self.tracks = {Grouping(): Track(StepHistory(space, Grouping()))}
         self._visits: deque[Visit] = deque(maxlen=MAX_STEP_COUNT)
         self._next_grouping_count = MIN_PERIOD_COUNT + 1
+
+    def add_model(self, cursor: Cursor) -> None:
+        """If `cursor` has followed a similar space and none has followed this one, expect its map here."""
+        grouping, is_new = cursor.history.grouping, not any(track.previous for track in self.tracks.values())
+        if is_new and cursor.history.space.kind == self.space.kind:
+            self.tracks.setdefault(grouping, Track(StepHistory(self.space, grouping))).previous = cursor
 
     def add_visit(self, visit: Visit, forecast_filter: ForecastFilter) -> None:
         self._visits.append(visit)
@@ -75,12 +78,10 @@ class SpaceTracks:
                 self._add_track(grouping)
 
     def _add_track(self, grouping: Grouping) -> None:
-        rivals = [
-            other for other in self.tracks if any(other) and bool(other.offsets) == bool(grouping.offsets)
-        ]
+        rivals = [other for other in self.tracks if other.offsets]
         if grouping not in rivals and not any(self.tracks[other].cursors for other in rivals):
             self.tracks = {other: track for other, track in self.tracks.items() if other not in rivals}
-            track = self.tracks[grouping] = Track(StepHistory(self.space, grouping), None)
+            track = self.tracks[grouping] = Track(StepHistory(self.space, grouping))
             for visit in self._visits:
                 track.add_visit(visit)
 
@@ -156,8 +157,10 @@ class Lookahead:
                     if (step := track.history.get_last_step(visit)).is_explained and not is_positioned:
                         explained_numbers[step.stream] = explained_numbers[visit.stream] = visit.read_number
                 if track.needs_cursor and track.miss not in old_misses:
+                    self._unchecked_tracks[track] = None
+                if track in self._unchecked_tracks or (track.needs_cursor and visit.is_missed):
                     self._missed_tracks.pop(track, None)
-                    self._missed_tracks[track] = self._unchecked_tracks[track] = None
+                    self._missed_tracks[track] = None
         self._settle_misses(explained_numbers)
 
     def advance_search(self) -> None:
@@ -200,7 +203,9 @@ class Lookahead:
         if space_tracks is None or space_tracks.space is not space:
             similar = (other for other in reversed(self._spaces.values()) if other.space.kind == space.kind)
             models = (track.previous for other in similar for track in other.tracks.values())
-            space_tracks = SpaceTracks(space, next(filter(None, models), None))
+            space_tracks = SpaceTracks(space)
+            if model := next(filter(None, models), None):
+                space_tracks.add_model(model)
         self._spaces[space.key] = space_tracks
         if len(self._spaces) > MAX_SPACE_COUNT:
             self._spaces.popitem(last=False)
@@ -217,8 +222,8 @@ class Lookahead:
             -4 * MAX_SEARCHED_TRACK_COUNT :
         ]
         self._missed_tracks = dict.fromkeys(tracks)
-        # In one file's space, the records would match too, and forecast the other files' positions.
-        tracks = [track for track in tracks if track.is_restarting_records] or tracks
+        # In one file's space, the sequence would match too, and forecast only that file, or wrongly.
+        tracks = [track for track in tracks if track.spans_files] or tracks
         return [track for track in reversed(tracks) if track.can_search][:MAX_SEARCHED_TRACK_COUNT]
 
     def _list_suffixes(self) -> set[str]:
@@ -238,9 +243,26 @@ class Lookahead:
             if track.miss and track in tracks:
                 groups.setdefault(track.miss.pid, []).append(track)
         for pid, group in groups.items():
-            memories = self._processes.list_memories(pid) if any(track.previous for track in group) else []
-            recent = self._search.iterate_recent_batches(memories) if memories else ()
-            self._match_batches(group, itertools.chain(recent, self._search.retained_batches))
+            restarted = [track for track in group if track.previous]
+            memories = self._processes.list_memories(pid) if restarted else []
+            if self._match_batches(group, self._iterate_followed_batches(group)):
+                continue
+            if not (
+                memories and self._match_batches(restarted, self._search.iterate_recent_batches(memories))
+            ):
+                self._match_batches(group, self._search.retained_batches)
+
+    def _iterate_followed_batches(self, tracks: list[Track]) -> Iterator[Batch]:
+        """One loop may read several arrays, so its next values are sought in their spaces too."""
+        streams = {track.miss.stream for track in tracks if track.miss}
+        recent = itertools.islice(reversed(self._spaces.values()), MAX_SEARCHED_TRACK_COUNT)
+        cursors = (
+            track.newest_cursor for space in recent for track in space.tracks.values() if track not in tracks
+        )
+        followed = (
+            cursor for cursor in cursors if cursor and cursor.is_useful and cursor.last_step.stream in streams
+        )
+        return create_batches(cursor.read_run() for cursor in followed if not cursor.columns[0].rule)
 
     def _choose_pass_kind(self) -> PassKind | None:
         """The first pass need not wait for a pattern, since its containers are retained."""
@@ -286,6 +308,8 @@ class Lookahead:
                 self._changed_tracks[track] = None
             if cursor is not None and cursor.is_useful:
                 self._search.add_result(candidate.column.sequence)
+                for other in self._spaces.values():
+                    other.add_model(cursor)
                 steps = [*(step for _, step in cursor.pairs), *cursor.other_steps]
                 self._settle_misses({step.stream: sys.maxsize for step in steps})
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
@@ -337,7 +361,9 @@ class Lookahead:
         sequence = cursor.columns[0].sequence
         add_siblings(cursor)
         # A further column is as long as the sequence, and a table as its largest value.
-        min_length = min(len(sequence.bounds), cursor.read_keys().max() if needs_table(cursor) else math.inf)
+        min_length = min(
+            len(sequence.bounds), cursor.read_keys(cursor.pairs).max() if needs_table(cursor) else math.inf
+        )
         containers = iterate_all_containers(
             sequence.memory,
             int(max(MIN_LENGTH, min_length)),

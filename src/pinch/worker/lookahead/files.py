@@ -38,6 +38,7 @@ from pinch.worker.lookahead.recent_files import (
 from pinch.worker.lookahead.spaces import Box, ByteSpace, Space, list_cells
 
 Argument = TypeVar("Argument")
+Result = TypeVar("Result")
 
 NUMBER = re.compile(r"(\d{1,12})")
 CACHED_PAGE_COUNT = 48
@@ -66,6 +67,11 @@ class FileFinder:
     def get_files(self, ordinals: ReadOnlyList[int]) -> list[File | None]:
         return self._run_queries(self._manifest.get_file, ordinals)
 
+    def get_child_ordinals(self, directory: str) -> range:
+        return self._run_queries(self._manifest.get_child_ordinals, [directory.encode(PATH_ENCODING)])[
+            0
+        ] or range(0)
+
     def _get_page(self, chunk: ChunkReference) -> Page:
         if chunk not in self._pages:
             raise PageMissingError(chunk)
@@ -73,15 +79,15 @@ class FileFinder:
         return self._pages[chunk]
 
     def _run_queries(
-        self, query: Callable[[Argument], File | None], arguments: ReadOnlyList[Argument]
-    ) -> list[File | None]:
-        files: list[File | None] = [None] * len(arguments)
+        self, query: Callable[[Argument], Result], arguments: ReadOnlyList[Argument]
+    ) -> list[Result | None]:
+        results: list[Result | None] = [None] * len(arguments)
         indexes = list(range(len(arguments)))
         while indexes:
             missing: dict[ChunkReference, list[int]] = {}
             for index in indexes:
                 try:
-                    files[index] = query(arguments[index])
+                    results[index] = query(arguments[index])
                 except PageMissingError as error:
                     missing.setdefault(error.chunk, []).append(index)
             chunks = list(missing)[: CACHED_PAGE_COUNT // 2]
@@ -93,7 +99,7 @@ class FileFinder:
             while len(self._pages) > CACHED_PAGE_COUNT:
                 self._pages.popitem(last=False)
             indexes = list(itertools.chain.from_iterable(missing.values()))
-        return files
+        return results
 
 
 class FileSpace(Space):
@@ -157,6 +163,19 @@ class RankSpace(FileSpace):
 
     def find_positions(self, names: list[str]) -> list[float]:
         return [file.ordinal if file else np.nan for file in self.get_finder().find_files(names)]
+
+
+class DirectorySpace(FileSpace):
+    """The entries of one directory, by rank. The same indexes select other files in each directory."""
+
+    def __init__(self, read: Read, get_finder: Callable[[], FileFinder], recent_files: RecentFiles) -> None:
+        directory, family = read.path.rpartition("/")[0], get_family(read.path)
+        self.ordinals = get_finder().get_child_ordinals(directory)
+        super().__init__((directory, *family), (len(self.ordinals),), get_finder, recent_files)
+        self.kind = "directory", *family
+
+    def find_files(self, cells: list[tuple[int, ...]]) -> list[File | None]:
+        return self.get_finder().get_files([self.ordinals.start + cell[0] for cell in cells])
 
 
 class NumberSpace(FileSpace):

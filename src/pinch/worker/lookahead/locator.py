@@ -3,6 +3,7 @@
 import functools
 import itertools
 import math
+import posixpath
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ from pinch.policy.inference.targets import MIN_TARGET_BYTES, ContiguousArray, Gr
 from pinch.policy.predictors.lru import touch_entry
 from pinch.worker.lookahead.files import (
     NUMBER,
+    DirectorySpace,
     FileFinder,
     NumberSpace,
     PageSource,
@@ -31,6 +33,8 @@ SpaceType = TypeVar("SpaceType", bound=Space)
 MAX_SPACE_COUNT = 64
 MAX_KIND_COUNT = 8
 SERIES_READ_COUNT = 64
+DIRECTORY_PATH_COUNT = 6
+MIN_DIRECTORY_LENGTH = 16
 MIN_SWITCH_COUNT = 6  # Between the files of the last misses, for the files to be read by one loop.
 
 
@@ -70,7 +74,7 @@ class Locator:
         self._member_indexes: OrderedDict[str, MemberIndex] = OrderedDict()  # By path.
         self._recent_files = RecentFiles()
         self._read_numbers = itertools.count()
-        self._last_paths: dict[int, str] = {}  # By stream.
+        self._last_paths: dict[int, deque[str]] = {}  # By stream.
 
     def locate_reads(
         self, reads: list[Read], locations: list[tuple[Read, Location]]
@@ -159,11 +163,23 @@ class Locator:
             ranks.model_files.append(file)
         elif read.offset:  # A forecast of the file alone would not have named this part.
             read = read._replace(is_missed=False)
-        if self._last_paths.get(read.stream) == read.path:
-            return
         if len(self._last_paths) > MAX_SPACE_COUNT**2:
             self._last_paths.clear()
-        self._last_paths[read.stream] = read.path
+        paths = self._last_paths.setdefault(read.stream, deque(maxlen=DIRECTORY_PATH_COUNT))
+        if paths and paths[-1] == read.path:
+            return
+        stays_in_directory = (
+            len(paths) == paths.maxlen and len([*itertools.groupby(paths, posixpath.dirname)]) <= 2
+        )
+        key = posixpath.dirname(read.path), *get_family(read.path)
+        if paths and posixpath.dirname(paths[-1]) != key[0]:
+            self._spaces.pop(key, None)  # The steps of an earlier visit are those of another loop.
+        paths.append(read.path)
+        if stays_in_directory:
+            directory = self._get_space(key, DirectorySpace, read, self._get_finder, self._recent_files)
+            directory.model_files, rank = ranks.model_files, read.ordinal - directory.ordinals.start
+            if len(directory.ordinals) >= MIN_DIRECTORY_LENGTH:
+                yield directory, self._create_visit(read, number, ((rank, rank + 1),))
         yield ranks, self._create_visit(read, number, ((read.ordinal, read.ordinal + 1),))
         if len(parts := NUMBER.split(read.path)) > 1:
             numbers = self._get_space(

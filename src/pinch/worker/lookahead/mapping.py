@@ -16,6 +16,7 @@ from pinch.worker.lookahead.steps import Step
 
 START, STOP = range(2)
 MAX_SAMPLE_COUNT = 512
+MIN_ESTIMATE_COUNT = 4
 MIN_OBSERVED_COUNT = 6
 MIN_INTERPOLATED_COUNT = 12
 OUTLIER_SHARE = 0.05
@@ -76,6 +77,8 @@ class AxisMap:
         self.scale = 1.0
         self.error = 0.0  # The width of the band in which starts lie, beyond rounding.
         self.length = 0.0  # Of a typical step.
+        self.is_blurred = False  # `error` exceeds the distance between steps, so readahead fetches no more.
+        self.has_exact_scale = False
         self._unfitted_count = 0  # Of samples.
         self._scale_error = 0.0
         self._max_margin = 0.0  # By which an extrapolated range is widened, while the scale is an estimate.
@@ -108,8 +111,11 @@ class AxisMap:
         rows = [(value, next_value, *self.get_range(step)) for value, next_value, step in self.samples]
         rows = rows[:-1] if self.side == STOP else rows  # The last step may be incomplete.
         values, next_values, starts, stops = np.array(rows, np.float64).T
-        granule = self.granule = get_granule(starts) if self.space.is_bytes else 1
+        granule = get_granule(starts) if self.space.is_bytes else 1
         scale, residuals = fit_line(values, starts)
+        if np.ptp(residuals) < 1:  # Nothing is rounded, and a few starts may have a common divisor by chance.
+            granule = math.gcd(granule, self.space.tolerance)
+        self.granule = granule
         # Pages that the kernel has cached hide the start of a step, and earlier steps may join it.
         for _ in range(OUTLIER_ROUND_COUNT):
             errors = starts - scale * values
@@ -124,7 +130,9 @@ class AxisMap:
         if not 0 < scale < math.inf:
             return
         self._value_range = float(values.min()), float(values.max())
-        self._scale_error = 2 * float(np.ptp(residuals)) / float(np.ptp(values)) / math.sqrt(len(values))
+        # Rounding hardly shows in the residuals of so few samples.
+        width = self.space.tolerance if len(values) < MIN_ESTIMATE_COUNT else float(np.ptp(residuals))
+        self._scale_error = 2 * width / float(np.ptp(values)) / math.sqrt(len(values))
         self._choose_scale(float(scale), is_integer=not (values % 1).any())
         self._knots = None
         centers = self._interpolate_centers(values, starts, max(granule, self.space.tolerance))
@@ -133,6 +141,8 @@ class AxisMap:
         self.error = max(
             get_quantile(residuals, 1 - OUTLIER_SHARE) - get_quantile(residuals, OUTLIER_SHARE) - granule, 0
         )
+        self.is_blurred = self.error > get_quantile(np.abs(np.diff(starts))) + granule
+        self.has_exact_scale = self.scale in self.space.list_scales(self.axis)
         distances = (next_values - values) * self.scale
         is_single = ~((distances > 0) & (distances < stops - starts))
         is_single[:-1] |= not is_single[:-1].any()

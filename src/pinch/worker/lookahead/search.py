@@ -8,6 +8,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,10 +20,11 @@ from pinch.worker.lookahead.containers import (
     iterate_containers,
 )
 from pinch.worker.lookahead.memory import ProcessMemory
-from pinch.worker.lookahead.objects import Kind, get_object_type
+from pinch.worker.lookahead.objects import OB_TYPE, Kind, get_object_type
 from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_packed_names, iterate_raw_runs
 from pinch.worker.lookahead.search_budget import PassKind
 from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_segments
+from pinch.worker.lookahead.selections import list_selections
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Run, Sequence, create_batches
 
 HEAD_LENGTH = 4096  # A loop is probably this close to its start when it is first sought.
@@ -39,6 +41,11 @@ NARROW_STEPS, WIDE_STEPS = range(2, 5), range(5, 17)  # Only a matrix without a 
 Pass = Iterator[Batch | None]
 
 
+class Result(NamedTuple):
+    sequence: Sequence
+    type_address: int  # Of its container, or 0.
+
+
 class Search:
     def __init__(
         self, list_suffixes: Callable[[], set[str]], list_file_columns: Callable[[], Iterable[Column]]
@@ -49,12 +56,12 @@ class Search:
         self.retained_batches = [Batch(), Batch()]
         self._list_suffixes = list_suffixes  # Of the names that are sought, if any are.
         # The last sequence found in each segment. Allocators reuse addresses, so the next is often there too.
-        self._recent: OrderedDict[tuple[int, int], Sequence] = OrderedDict()
+        self._recent: OrderedDict[tuple[int, int], Result] = OrderedDict()
 
     def add_result(self, sequence: Sequence) -> None:
         key = sequence.memory.pid, (sequence.owner_address or sequence.address) // SEGMENT_BYTES
         self._recent.pop(key, None)
-        self._recent[key] = sequence
+        self._recent[key] = Result(sequence, sequence.memory.load_word(sequence.owner_address + OB_TYPE))
         if len(self._recent) > MAX_RECENT_COUNT:
             self._recent.popitem(last=False)
 
@@ -64,31 +71,44 @@ class Search:
         The allocator's pools of the last sequences' objects come first, since they take a 32nd of the time.
         """
         searched = set()
-        for size, sequence in itertools.product((POOL_BYTES, SEGMENT_BYTES), reversed(self._recent.values())):
+        for size, result in itertools.product((POOL_BYTES, SEGMENT_BYTES), reversed(self._recent.values())):
+            sequence = result.sequence
             memory = sequence.memory if sequence.memory in memories else memories[-1]
             segment = get_segment(sequence.owner_address or sequence.address, size)
             if (memory, segment) in searched or not (sequence.owner_address or size == SEGMENT_BYTES):
                 continue
             searched.add((memory, segment))
             if sequence.column and not sequence.owner_address:
-                yield from create_batches(
-                    iterate_heads(self.list_file_sequences(memory), INDIRECT_HEAD_LENGTH)
-                )
+                sequences = self._list_selections(memory) + self.list_file_sequences(memory)
+                yield from create_batches(iterate_heads(sequences, INDIRECT_HEAD_LENGTH))
             else:
-                yield from create_batches(iterate_similar_runs(memory, segment, sequence))
+                yield from create_batches(iterate_similar_runs(memory, segment, *result))
 
     def list_file_sequences(self, memory: ProcessMemory) -> list[Sequence]:
         """A loop may read its values from a file as it goes, or through a mapping."""
         sequences = (Sequence.from_column(memory, column) for column in self._list_file_columns())
         return list(itertools.islice(filter(self._is_needed, sequences), MAX_FILE_COLUMN_COUNT))
 
+    def _list_selections(self, memory: ProcessMemory) -> list[Sequence]:
+        selections = list_selections(list(self._list_file_columns()))
+        return list(filter(self._is_needed, (Sequence.from_array(memory, values) for values in selections)))
+
     def _search_containers(self, memories: list[ProcessMemory]) -> Pass:
         """The starts of containers, directly and as indexes of each other, and of the columns of files."""
         if self.retained_batches[0]:
             self.retained_batches = [Batch(), self.retained_batches[0]]
+        for memory in memories[-1:]:
+            yield from self._retain_heads(self._list_selections(memory), INDIRECT_HEAD_LENGTH)
         for memory in memories:
             containers: list[Sequence] = []
-            for segment in (yield from list_segments(memory)).likely:
+            segments = (yield from list_segments(memory)).likely
+            # The next sequence of a loop is stored like the last one, and those take a fraction of the time.
+            last = next((result for result in reversed(self._recent.values()) if result.type_address), None)
+            if last and last.sequence.memory is memory:
+                for segment in segments:
+                    yield from create_batches(iterate_similar_runs(memory, segment, *last))
+                    yield None
+            for segment in segments:
                 found = list(filter(self._is_needed, iterate_containers(memory, segment)))
                 found += iterate_packed_names(memory, segment, self._list_suffixes())
                 containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
@@ -145,14 +165,16 @@ def iterate_tails(sequences: Iterable[Sequence]) -> Iterator[Run]:
         yield from iterate_container_runs(sequence, range(start, MAX_TAIL_LENGTH))
 
 
-def iterate_similar_runs(memory: ProcessMemory, segment: range, model: Sequence) -> Iterator[Run]:
+def iterate_similar_runs(
+    memory: ProcessMemory, segment: range, model: Sequence, type_address: int
+) -> Iterator[Run]:
     """Yield the starts of the sequences that are stored like `model`."""
     dtype, content, _ = model.encoding
     if model.bounds == UNBOUNDED:
         return iterate_raw_runs(memory, segment, [abs(model.stride) // np.dtype(dtype).itemsize], [dtype])
     iterate_columns = (lambda pointers: iter(())) if content is Content.VALUE else None
     min_length = max(min(len(model.bounds) // 4, MIN_LENGTH), 2)
-    containers = iterate_containers(memory, segment, iterate_columns, min_length)
+    containers = iterate_containers(memory, segment, iterate_columns, min_length, only_type=type_address)
     table = model.table if model.value_encoding.content is Content.NAME else None
     similar = (other._replace(table=table) for other in containers if other.encoding == model.encoding)
     return iterate_heads(similar, INDIRECT_HEAD_LENGTH)

@@ -2,10 +2,10 @@
 
 import itertools
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from pinch.worker.lookahead.spaces import Box, JoinedSpace, Space
+from pinch.worker.lookahead.spaces import MAX_MEMBER_COUNT, Box, JoinedSpace, Space
 
 MAX_STEP_COUNT = 512
 RECENT_STEP_COUNT = 32
@@ -14,7 +14,7 @@ CONCURRENT_STEP_COUNT = 3  # In a space whose steps are read by several threads 
 MAX_MINOR_BYTES = 8 << 10
 MIN_PERIOD_COUNT = 3
 SCAN_STEP_COUNT = 8
-MIN_SPLIT_STEP_COUNT = 12  # Before that, steps that span two chunks look the same as two adjacent steps.
+SHARED_STEP_COUNT = 5
 
 
 class Visit(NamedTuple):
@@ -35,12 +35,13 @@ class Step:
     stream: int
     pid: int
     path: str
-    is_missed: bool  # Its first read had to wait for a demand fetch.
+    is_missed: bool  # A read had to wait for a demand fetch: the first, or any while it is unexplained.
     read_number: int  # Of its first read.
     number: int
     is_inferred: bool = False  # Its box comes from a forecast, margins included.
     is_reported: bool = False
     is_explained: bool = False  # A cursor whose forecasts are worth fetching has matched it.
+    other_paths: dict[str, None] = field(default_factory=dict)  # In which it has read the same position.
 
     @property
     def length(self) -> int:
@@ -48,9 +49,8 @@ class Step:
 
 
 class Grouping(NamedTuple):
-    """By default, a step is a run of adjacent reads. One-dimensional spaces have two alternatives."""
+    """By default, a step is a run of adjacent reads. One-dimensional spaces have an alternative."""
 
-    max_length: int = 0  # Each step is this long, so a longer run is several steps.
     offsets: tuple[int, ...] = ()  # A step also reads at these distances from its start, as for each channel.
 
 
@@ -121,11 +121,6 @@ class StepHistory:
             return []
         steps = self.list_steps(MAX_STEP_COUNT, stream)[:-1]
         groupings = []
-        lengths = sorted(step.length for step in steps[-RECENT_STEP_COUNT:])
-        if len(lengths) >= MIN_SPLIT_STEP_COUNT and not any(length % lengths[0] for length in lengths):
-            groupings += [Grouping(max_length=lengths[0])] * (
-                lengths[len(lengths) // 2] == lengths[0] < lengths[len(lengths) * 4 // 5]
-            )
         if offsets := find_period([step.box[0][0] for step in steps], self.space.tolerance - 1):
             groupings.append(Grouping(offsets=offsets))
         return groupings
@@ -144,19 +139,22 @@ class StepHistory:
         last, gap = self._last_steps.get(stream), self.space.tolerance - 1
         if last is None:
             return None
-
-        def is_same_array(step: Step) -> bool:
-            return step.path == visit.path or not isinstance(self.space, JoinedSpace)
-
         candidates = [last]
         if self.space.merges_threads and len(self.space.sizes) > 1:
             candidates += itertools.islice(reversed(self.steps), CONCURRENT_STEP_COUNT)
         for step in candidates:
-            if step.stream == stream and is_same_array(step) and are_adjacent(step.box, visit.box, gap):
-                box = join_boxes(step.box, visit.box)
-                if 0 < self.grouping.max_length < box[0][1] - box[0][0]:
-                    return None
-                step.box = box
+            if step.stream != stream:
+                continue
+            if visit.path == step.path or not isinstance(self.space, JoinedSpace):
+                if are_adjacent(step.box, visit.box, gap):
+                    step.box = join_boxes(step.box, visit.box)
+                    return step
+                continue
+            # Readahead moves each file's range differently, so the first file alone determines the box.
+            is_known = visit.path in step.other_paths and self.space.is_bytes
+            if are_adjacent(step.box, visit.box, step.length if is_known else -1):
+                if len(step.other_paths) < MAX_MEMBER_COUNT:
+                    step.other_paths[visit.path] = None
                 return step
         start = visit.box[0][0] - last.box[0][0]
         return (
@@ -164,6 +162,15 @@ class StepHistory:
             if any(-gap <= start - offset <= last.length + gap for offset in self.grouping.offsets)
             else None
         )
+
+
+def list_shared_paths(steps: list[Step]) -> list[str]:
+    """If most of the last `steps` read one position in several files, as for channels, return the files."""
+    steps = steps[-SHARED_STEP_COUNT:]
+    if 2 * sum(bool(step.other_paths) for step in steps) <= len(steps):
+        return []
+    steps.sort(key=lambda step: -len(step.other_paths))  # The longest has the order of reading.
+    return list(dict.fromkeys(path for step in steps for path in (step.path, *step.other_paths)))
 
 
 def are_adjacent(first: Box, second: Box, gap: int) -> bool:

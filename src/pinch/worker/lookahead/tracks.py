@@ -14,15 +14,16 @@ from pinch.worker.lookahead.candidates import (
     match_members,
     match_names,
     match_pattern,
+    match_rows,
 )
 from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Cursor
-from pinch.worker.lookahead.files import FileSpace
+from pinch.worker.lookahead.files import NumberSpace, RankSpace
 from pinch.worker.lookahead.matching import Pairs, Pattern, create_patterns
 from pinch.worker.lookahead.nesting import MAX_SLICE_LENGTH, InnerLoop, OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
 from pinch.worker.lookahead.spaces import JoinedSpace
-from pinch.worker.lookahead.steps import Step, StepHistory, Visit
+from pinch.worker.lookahead.steps import Step, StepHistory, Visit, list_shared_paths
 
 MAX_CURSOR_COUNT = 64
 MAX_AXIS_COUNT = 2  # That are searched. The others are found beside them.
@@ -37,10 +38,10 @@ MAX_PENDING_COUNT = 3  # Besides one for each reader.
 
 
 class Track:
-    def __init__(self, history: StepHistory, previous: Cursor | None) -> None:
+    def __init__(self, history: StepHistory) -> None:
         self.history = history
         self.cursors: list[Cursor] = []
-        self.previous = previous  # The last useful cursor, here or in a space of the same kind.
+        self.previous: Cursor | None = None  # The last useful cursor, here or in a space of the same kind.
         self.miss: Step | None = (
             None  # The last step that no cursor has explained, if a recent one has waited.
         )
@@ -70,7 +71,7 @@ class Track:
         if not (self.miss and self.needs_cursor) or self.history.is_scanning(self.miss.stream):
             return False
         is_early = (
-            not isinstance(self.history.space, FileSpace)
+            not isinstance(self.history.space, RankSpace | NumberSpace)
             and len(self.history.list_steps()) in EARLY_STEP_COUNTS
         )
         return is_early or self.can_match
@@ -80,12 +81,14 @@ class Track:
         return bool(self.previous or self.needs_names or self._get_patterns())
 
     @property
-    def is_restarting_records(self) -> bool:
-        """Whether a loop over (file, position) records was followed, and the reader still switches files."""
-        if not (self.miss and self.previous and self.previous.file_keys):
+    def spans_files(self) -> bool:
+        """Whether each step reads several files, or a loop over (file, position) records is restarting."""
+        if not (self.miss and isinstance(self.history.space, JoinedSpace)):
             return False
         steps = self.history.list_steps(RECORD_STEP_COUNT, self.miss.stream)
-        return len({step.path for step in steps}) > 1
+        if self.previous and self.previous.file_keys:
+            return len({step.path for step in steps}) > 1
+        return len(steps) > 1 and bool(list_shared_paths(steps))
 
     @property
     def needs_names(self) -> bool:
@@ -96,9 +99,8 @@ class Track:
         """If the visit begins a step, return the useful cursor that explains it."""
         step = self.history.add_visit(visit)
         if step is None:
-            for other in self.cursors if visit.is_missed else ():
-                if any(step is self.history.get_last_step(visit) for _, step in other.pairs):
-                    other.note_growth()
+            if visit.is_missed:
+                self._note_later_miss(self.history.get_last_step(visit))
             return None
         self._patterns = None
         own = [
@@ -143,6 +145,9 @@ class Track:
         if self.previous is not None:
             yield from match_known_map(batch, self.history, self.miss, self.previous)
         if len(batch.values):
+            for steps in self._list_orders()[:1] if self.previous is None else ():
+                if len(steps) in EARLY_STEP_COUNTS:
+                    yield from match_rows(batch, space, steps)
             for pattern in self._get_patterns():
                 yield from filter(self._explains_miss, match_pattern(batch, space, pattern))
             if not (space.is_bytes or isinstance(space, JoinedSpace)):
@@ -188,6 +193,14 @@ class Track:
         self._max_error = self.history.space.tolerance
         for cursor in [other for other in self.cursors if other.error > self._max_error]:
             self._retire_cursor(cursor)
+
+    def _note_later_miss(self, step: Step) -> None:
+        """A read of `step` other than the first has missed."""
+        for cursor in self.cursors:
+            if any(step is other for _, other in cursor.pairs):
+                cursor.note_growth()
+        if step.is_reported and not step.is_explained:
+            self.miss, self._wait_number, step.is_missed = step, step.number, True
 
     def _join_readers(self, candidate: Candidate) -> Pairs:
         """Return its pairs, after those of the readers that have just begun the same sequence."""
