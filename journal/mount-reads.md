@@ -92,6 +92,7 @@ What went wrong on the way:
 - An absent page at the start of a rounded range was usually padding, so nobody touched it.
 - Lookahead fitted its map to its own padded forecasts, and the ranges grew from 128 to 512 KiB. Pushed accesses are now marked as inferred, and are no samples.
 - With confidence that survived a change of forecast, and batches of half the confirmed ranges, lookahead had too few samples: 38 and 81 misses against 25 and 28. Hence the 8 faults.
+- Padding counts towards `--max-fetch`: aligned records of 60 kB counted 62% more than their blocks, which failed a run with 20% to spare. Padding now gets a 32nd of a limit below 100%.
 - The processes of a pool share one forecast, and each got the others' ranges. A skipped range now halves the confidence.
 
 ## Not solved

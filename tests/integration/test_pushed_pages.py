@@ -91,10 +91,24 @@ def test_pushed_reads_are_in_the_trace(run_variant):
         assert report["predictors"]["replay"]["used_blocks"] > 0.9 * WINDOW_COUNT
 
 
+def test_padding_of_pushed_ranges_leaves_the_limit_to_touched_blocks(cluster, tmp_path):
+    """Lookahead predicts two blocks for each record, which is within one."""
+    code = """
+    import sys, time, numpy
+    signal = numpy.memmap(sys.argv[1] + "/data.bin", "u1", mode="r")
+    for offset in numpy.random.default_rng(1).permutation(len(signal) >> 16)[:2000] << 16:
+        signal[offset : offset + 60_000].copy()
+        time.sleep(0.002)
+    """
+    label = cluster.publish_files({"data.bin": CONTENT * 4}).label
+    options = ["--max-fetch", 2400 * BLOCK_BYTES, "--stall-timeout", "1"]
+    Analysis(cluster, label, code, tmp_path, options, ["{data}"]).finish()
+
+
 def test_pushed_pages_neither_pass_nor_use_up_the_limit(run_variant):
     """The trace names more than the limit. Nothing is pushed in the last 32 MiB below a limit."""
     run_variant("first")
     outcome, present_count = run_variant("stop", 320 * BLOCK_BYTES + (32 << 20))
-    assert present_count > 20
+    assert present_count > 5
     assert outcome.report["distinct_bytes_read"] < 400 * BLOCK_BYTES
     assert "--max-fetch" in run_variant("same", 690 * BLOCK_BYTES, 69)[0].stderr

@@ -9,11 +9,17 @@ from pinch.worker.client.reader import VersionReader, is_reading_ahead
 
 # The last bytes below --max-fetch are kept for blocks that a process has really touched.
 RESERVED_BYTES = 32 << 20
+PADDING_DIVISOR = 32  # Blocks that pushed ranges may count without a touch get this part of --max-fetch.
 
 
 def is_near_limit(reader: VersionReader) -> bool:
     read_bytes, max_fetch_bytes = reader.client.arena.fetch_counters
     return max_fetch_bytes < min(read_bytes + RESERVED_BYTES, reader.version.size)
+
+
+def may_count_padding(reader: VersionReader, padding_bytes: int) -> bool:
+    max_fetch_bytes = reader.client.arena.fetch_counters[1]
+    return max_fetch_bytes >= min(padding_bytes * PADDING_DIVISOR, reader.version.size)
 
 
 def read_ahead(reader: VersionReader, file: File, offset: int, length: int, thread_id: int) -> bytes:
