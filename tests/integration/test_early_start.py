@@ -17,7 +17,7 @@ if "run" in sys.orig_argv:
         versions.append(version)
         send_announcement(owner, version)
 
-    async def wait_for_launcher():
+    async def wait_for_launcher(module_names):
         while versions != [None] and not os.path.exists("started"):
             await asyncio.sleep(0.01)
         print("the analysis has started:", os.path.exists("started"), file=sys.stderr, flush=True)

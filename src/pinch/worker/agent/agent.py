@@ -10,12 +10,11 @@ from typing import TYPE_CHECKING
 
 from pinch.common.errors import AdmissionError, NotFoundError, PinchError
 from pinch.common.system.memory_headroom import HeadroomGauge
-from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import is_immutable_version, parse_reference
-from pinch.model.protocol import Admission
+from pinch.model.protocol import TraceSummary
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import UNLIMITED_BYTES, resolve_max_fetch
 from pinch.policy.scheduler.memory_pressure import reserve_process_memory
@@ -40,6 +39,7 @@ from pinch.worker.agent.script_report import ScriptReporter
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.session_memory import CHECK_SECONDS, check_session_memory, limit_session_memory
+from pinch.worker.agent.staged_imports import PREDICTION_MODULES, import_modules
 from pinch.worker.agent.suspension import SuspensionMeter
 from pinch.worker.agent.traffic_notice import TrafficNotice
 from pinch.worker.fetch.fetcher import Fetcher
@@ -57,6 +57,7 @@ if TYPE_CHECKING:
 MAX_POLL_SECONDS = 0.05
 INTERRUPT_GRACE_SECONDS = 1
 DISCARD_BATCH_SLOTS = 64
+OBSERVED_REQUESTS = (messages.Read, messages.InlineRead, messages.Hint, messages.PathHint)  # By predictors.
 
 
 async def wait_for_disk(operation: Coroutine[None, None, None]) -> None:
@@ -81,6 +82,7 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._sessions: list[Session] = []
+        self._unpredicted_sessions: list[tuple[Session, list[TraceSummary]]] = []
         self._inference_hosts: list[InferenceHost] = []
         self._open_lock = asyncio.Lock()
         self._pinned_references: dict[tuple[str, str], Session] = {}
@@ -260,6 +262,8 @@ class Agent:
         self._schedule_step()
 
     def _handle_request(self, reader: Reader, request_id: int, request: Request) -> None:
+        if self._unpredicted_sessions and isinstance(request, OBSERVED_REQUESTS):
+            self._start_prediction()
         if not isinstance(request, messages.Release):  # Its order among the hits does not matter.
             self._consume_logs()
         self._poll_seconds = MIN_POLL_SECONDS
@@ -406,20 +410,31 @@ class Agent:
             self._pinned_references[name, alias] = session
         services.fetcher.set_cache_nodes(admission.cache_addresses)
         services.fetcher.tier.round_trip_seconds = services.metadata.get_round_trip_seconds()
-        # The reply and the TCP handshakes precede the predictors' imports.
         connections = services.fetcher.open_connections(
             session.cluster_map, self._admissions.take_node_connections()
         )
-        self._loop.call_soon(self._start_session, session, admission, connections)
+        session.start(admission, connections, self._shared_cache is not None)
+        self._unpredicted_sessions.append((session, admission.traces))
+        self._start_task(self._import_predictors())
         return session
 
-    def _start_session(self, session: Session, admission: Admission, connections: list[Connection]) -> None:
+    async def _import_predictors(self) -> None:
+        """These imports overlap the nodes' handshakes, and the slow start of the pages and the padding."""
         with self._services.record.prediction_guard:
-            from pinch.worker.agent.inference import InferenceHost
+            await import_modules(PREDICTION_MODULES)
+        self._start_prediction()
 
-            self._inference_hosts.append(
-                InferenceHost(session, self._services, self._arena, self._lookahead, self._memory)
-            )
-            self._inference_hosts[-1].attach(admission.traces)
-        session.start(admission, connections, self._shared_cache is not None)
-        self._schedule_step()
+    def _start_prediction(self) -> None:
+        """Call this before the predictors observe a read."""
+        while self._unpredicted_sessions and not self._is_finished:
+            session, traces = self._unpredicted_sessions.pop(0)
+            with self._services.record.prediction_guard:
+                from pinch.worker.agent.inference import InferenceHost
+
+                self._inference_hosts.append(
+                    InferenceHost(session, self._services, self._arena, self._lookahead, self._memory)
+                )
+                self._inference_hosts[-1].attach(traces)
+            with self._services.record.prediction_guard:
+                session.follow_traces(traces)
+            self._schedule_step()

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import importlib
 import os
 import resource
 import socket
@@ -21,27 +20,13 @@ from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.announcement import find_certain_admission, send_announcement
 from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.agent.scratch import create_cache_with_timeout
+from pinch.worker.agent.staged_imports import READ_PATH_MODULES, import_modules
 from pinch.worker.ipc.launch import Launch
 from pinch.worker.ipc.memory_access import mark_as_infrastructure
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 
 if TYPE_CHECKING:
     from pinch.worker.shared_agent.cache import Lease
-
-# Each adds a few milliseconds of imports to the ones before it.
-STAGED_MODULES = (
-    "worker.fetch.transfer",
-    "worker.fetch.pool",
-    "worker.fetch.fetcher",
-    "policy.scheduler.cache",
-    "policy.scheduler.plan",
-    "policy.scheduler.scheduler",
-    "worker.agent.pages",
-    "worker.agent.session",
-    "worker.agent.reads",
-    "worker.agent.agent",
-)
-LOOP_ITERATIONS_PER_STAGE = 10  # Enough for a response to reach the task that awaits it.
 
 
 class ExitEvents(NamedTuple):
@@ -159,7 +144,7 @@ async def serve(
                 if launch.needs_announcement:
                     announcer = asyncio.create_task(announce_admission())
                     stack.callback(announcer.cancel)
-                await import_modules()
+                await import_modules(READ_PATH_MODULES)
             from pinch.worker.agent.agent import Agent
 
             gc.freeze()
@@ -184,14 +169,6 @@ async def serve(
             send_announcement(owner, None)
         tasks = [asyncio.create_task(wait_for_run()), asyncio.create_task(exits.supervisor.wait())]
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-
-
-async def import_modules() -> None:
-    """Import most of the agent during admission. A thread is slower (journal/launch.md)."""
-    for name in STAGED_MODULES:
-        for _ in range(LOOP_ITERATIONS_PER_STAGE):
-            await asyncio.sleep(0)
-        importlib.import_module(f"pinch.{name}")
 
 
 def refuse_reader(listener: socket.socket, failure: Failure) -> None:

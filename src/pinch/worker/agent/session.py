@@ -15,7 +15,7 @@ from pinch.common.system.notices import print_notice
 from pinch.common.transport.connection import Connection
 from pinch.model.manifest import File, Manifest, PageMissingError
 from pinch.model.placement import ClusterMap
-from pinch.model.protocol import Admission
+from pinch.model.protocol import Admission, TraceSummary
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import FetchLimit, resolve_max_fetch
@@ -156,25 +156,29 @@ class Session:
         services.fetcher.connector.on_padding = services.record.record_padding
         if not services.settings.is_prefetch_enabled:
             return
-        is_same_command = False
         self.pages.start_prefetch()
-        query = services.settings.trace_query
-        with services.record.prediction_guard:
-            self.traces.library.add_summaries(admission.traces)
-            self.traces.start_live_exchange()
-            if query and (best := next(iter(self.traces.library.summaries.values()), None)):
-                is_same_command = best.query.command_key == query.command_key
-                # An edited script with the same arguments is not another shard of a study.
-                is_same_program = best.query.program_key == query.program_key
-                self.predictors.start_trace(
-                    best, is_same_program and best.query.argument_keys == query.argument_keys
-                )
-        if query:  # Other runs read one file.
+        if query := services.settings.trace_query:  # Other runs read one file.
             self.warmer = ConnectionWarmer(
                 connections, self, services.record, self.version.size, services.start_task
             )
-            if not (is_same_command and has_shared_cache):  # Such a rerun may need no fetch.
+            is_rerun = any(trace.query.command_key == query.command_key for trace in admission.traces)
+            if not (is_rerun and has_shared_cache):  # Such a rerun may need no fetch.
                 self.warmer.open_windows()
+
+    def follow_traces(self, traces: list[TraceSummary]) -> None:
+        settings = self._services.settings
+        if not settings.is_prefetch_enabled:
+            return
+        self.traces.library.add_summaries(traces)
+        self.traces.start_live_exchange()
+        if (query := settings.trace_query) and (
+            best := next(iter(self.traces.library.summaries.values()), None)
+        ):
+            # An edited script with the same arguments is not another shard of a study.
+            is_same_program = best.query.program_key == query.program_key
+            self.predictors.start_trace(
+                best, is_same_program and best.query.argument_keys == query.argument_keys
+            )
 
     def refresh_map(self) -> None:
         if time.monotonic() >= self._next_refresh_time:
