@@ -1,89 +1,90 @@
-# Launch time, third round
+# Launch time
 
 ## The problem
 
-Launch and exit take about 0.3 s over the `wan` link, against a target of 0.16 s. For runs of 2.5 s, that is 0.12 of the slowdown.
-[launch.md](launch.md) has the first two rounds. **This round missed the target.** It saved 5% of the CPU time and 1.5 MiB, and at most 3% of the wall time
-where cores are free.
+Launch and exit took 0.25 s over the `wan` link, against a target of 0.16 s. [launch.md](launch.md) has three earlier rounds; the last one removed imports and gained 3%.
+This round changed the order of the work. **It missed the target:** the launch is about 30 ms shorter, and the exit is unchanged.
 
-Figures are medians in ms, measured over the emulated `wan` link with 8 storage nodes, a 205 MiB dataset and a 128 MiB budget, without a cgroup. The analysis
-was `sh` with `date`, or `true`, which leave no trace. The 32 vCPUs had a load of 24 to 92. The variants of one row ran alternately, and only they compare.
-Rows marked * ran at nice -10, as did the cluster. CPU time is that of the launcher and the processes that it waits for.
+Figures are medians in ms, measured over the emulated `wan` link with 8 storage nodes, a 128 MiB budget and an empty cache, as root and without a cgroup. The worker had 4 of 32 vCPUs,
+which other processes used too; the load was 40 to 130. The variants of one table ran alternately, and only they compare. The analysis reads 4 KiB of one file, after `import numpy`
+or at once, so the cluster held only traces of one block.
 
 ## The account
 
-Time stamps in the code before this round, 21 runs*. The parts of the imports are from one profile in a faster period.
+There are three chains, and an analysis waits for the first two. Time stamps in the code, from the script's first line, 15 runs each, in two periods of about equal speed:
 
-| From `exec` | Event | What took the time |
+| Event | With the first change below | With the first three |
 | --- | --- | --- |
-| 19 | The interpreter is up | |
-| 92 | The launcher forks the agent | Imports: msgspec 22, `re` 7, typing 4, pathlib 4, socket 3, tomllib 3 |
-| 117; 152 | TCP is up; TLS is up | In the agent's thread |
-| 148; 171 | The launcher has parsed its arguments; it waits | click 14, its own modules 35. It is idle for the next 42 |
-| 168 | The agent sends the request for admission | Imports: ssl 11, messages 18, asyncio 21, uvloop 4, the HTTP client 5 |
-| 205 | The reply arrives | A round trip, and 14 to 17 in the replica and etcd |
-| 212 | The agent is ready | Its other imports, during admission |
-| 221 | The analysis starts | The mount 3, two forks 5 |
-| 225 | It has ended | |
-| 245 | The agent sends the deregistration | It was importing the predictors. After a longer analysis this step takes 7 to 11 |
-| 282 | The reply arrives | A round trip and a commit. The trace follows on the same connection, and adds 0 to 5 |
-| 286 | The agent has exited | The launcher's own exit takes 3 more |
+| The launcher forks the agent. msgspec and what it imports took half of that | 77 | 74 |
+| TCP is up | 104 | 78 |
+| TLS is up, and the request for admission is sent | 140 | 121 |
+| The agent's event loop runs, and the budget and scratch space are checked | 150 | 141 |
+| The reply is read: a round trip, and 14 in the replica | 175 | 154 |
+| The analysis starts: the mount 4, two forks 5 | 184 | 164 |
+| The read path is imported. Before this round, the analysis started about 9 later | 185 | 178 |
+| The predictors are imported | 206 | 201 |
+| TLS to a storage node is up | 248 | 223 |
 
-Two chains end within 7 ms of each other: the agent's imports, and the configuration followed by three round trips. Shortening one gains almost nothing.
+1. **The start** is the shared imports, TLS and the admission.
+2. **The first read** is the sum of all of the agent's imports, and then 78 of slow start. Other cores cannot shorten it: each process must execute its own modules.
+3. **The exit** takes 41: 2.5 until the last requests are sent, 32 for their round trip and commit, 4 for the agent's exit and 2 for the record.
 
-## The floor
+No single import dominates. Of 154 ms of CPU time for the agent's 313 modules, reading and unmarshalling takes 37, loading extensions 21, finding files 17, and creating 21 dataclasses 17.
 
-Calculated from parts measured in one period*: an empty interpreter takes 16, an admission on an open connection 34, and a deregistration 31.
+## The design
 
-| Design | Sum | Floor |
-| --- | --- | --- |
-| No imports at all | 16, TCP and TLS 40, admission 34, deregistration 31 | 121 |
-| An agent on asyncio | The interpreter with msgspec, tomllib, ssl, asyncio, uvloop, blake3 and httptools 112, admission 34, deregistration 31 | 177 |
-| This agent | The same with Pinch's modules 168, mount and forks 9, deregistration 31, exits 7 | 215 |
-
-So on this machine, the libraries and the two commits alone exceed the target. The same period measured 251.
+- `worker/run/spare_agent.py` reads the configuration with tomllib, and starts the TCP handshake before it imports msgspec. A host name is still resolved after the fork, since that may block.
+- The agent's thread completes TLS and sends the request. The ordinary client then adopts the connection and awaits that response, so failover and errors have one implementation.
+- The agent *announces* the version to the launcher once the reply and the local checks admit the run. It refuses nothing early: in any doubt the launcher asks with OpenVersion, as before.
+- The mount server answers INIT and one stat of its root before it waits for the agent. Without root, the analysis starts only after that stat, so the gain would have been root's alone.
+- The storage handshakes start with the admission, and the pages and the padding are requested before the predictors are imported.
+- Ordinary command lines are parsed without click, from the table that defines click's options.
 
 ## Gains
 
-Each of the first three rows adds one change to the row before it.
+Each row adds one change to the row above it. `import numpy` and one read, 31 runs each, at a load of 55:
 
-| Change | Runs | Total | CPU | Anonymous PSS, MiB |
-| --- | --- | --- | --- | --- |
-| No `hmac`, `hashlib` or `http`: the server's side of a chunk request is its own module | 61* | 300 to 302 | 435 to 418 | 53.9 to 53.0 |
-| The messages are imported before the fork, once | 61* | 302 to 307 | 418 to 415 | 53.0 to 53.0 |
-| No `tempfile`, and so no `shutil`, `bz2` or `lzma` | 61* | 307 to 302 | 415 to 406 | 53.0 to 52.5 |
-| All | 101* | 252 to 251 | 394 to 374 | 54.1 to 52.6 |
-| All, twice more | 101* | 288 to 281; 291 to 283 | 428 to 402; 422 to 397 | |
-| All, on one core | 41* | 411 to 375 | 412 to 370 | |
+| Change | Commit | Launch | Stall | Exit | Total | CPU |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | | 238 | 7 | 53 | 457 | 557 |
+| The early request and the announcement | e7f2b37 | 234 | 14 | 55 | 481 | 565 |
+| TCP before msgspec | 70bf77d | 217 | 22 | 56 | 474 | 570 |
+| Storage handshakes at the admission | 863f731 | 215 | 32 | 56 | 457 | 568 |
+| INIT and the stat, which root does not wait for | 0b2e485 | 203 | 27 | 55 | 458 | 563 |
+| Unrelated commits | | 210 | 25 | 53 | 452 | 558 |
+| No click | 7786951 | 206 | 27 | 51 | 451 | 546 |
 
-No single change's effect on the wall time exceeds the noise. At normal priority, the CPU time of the three steps was 494, 485, 472 and 467.
-The agent imports 319 modules instead of 331 before it is ready, and the launcher 235 instead of 240.
+The fifth row should equal the fourth, so the noise is about 12. **This analysis lost most of the earlier start as stall**, since the second chain had not moved.
+That led to the last change. From `exec` to the end of an immediate read in a version of 3,330 files, 41 runs each, at a load of 117:
 
-The import before the fork is a trade-off. It delays the TLS handshake by about 8, which then often ends after the agent's import of asyncio.
-Without it, and with the second item below, the total was 279 and 278 instead of 281 and 283, and the CPU time 415 and 401 instead of 402 and 397.
-It stays, since workers share their cores with the analysis.
+| Variant | Median | Lower quartile |
+| --- | --- | --- |
+| Before this round | 560 | 493 |
+| With the changes above | 567 | 456 |
+| Pages and padding before the predictors' imports | 514 | 453 |
+
+Without click, the launcher, the agent, the mount server and the supervisor have 38.5 MiB of anonymous PSS instead of 39.3 (one run each). A prediction process adds 16.
+So the memory is nearly unchanged. The agent has 19 of it, almost all private, although it is a fork.
 
 ## What failed
 
-- **No pathlib before the fork:** 347 against 348 (31 runs). The agent imports it later anyway, on the other chain, and then no longer shares it.
-- **The TLS context during the TCP handshake:** TLS took 29 instead of 34, but the totals were 284 against 281, and 283 against 283 (101 runs each*).
-- **Wrong guess: sharing the messages saves memory.** It saved none, probably because each process dirties the shared pages.
-- **Wrong guess: the trace and the deregistration are two round trips.** They are pipelined.
+Two prototypes were measured and not committed.
+
+- **ssl and the ClientHello before the fork:** launch 221 against 220 (41 runs). The agent's event loop is not ready earlier, so it cannot read the reply earlier.
+- **Importing the bulk TLS client during the TCP handshakes:** the first read ended at 364 against 377, and at 518 against 514 after the last change (41 runs each).
+- **Wrong guess: earlier storage handshakes alone shorten the first read.** They ended earlier, but no request was sent until the predictors were imported.
 
 ## What was not built
 
-- **An exit that does not wait for the replica** would save 31, and up to 0.8 s in a study start. A paused or partitioned replica still acknowledges the TCP
-  segment, so the request would not fail over, and the ended run would block `pinch delete` until its registration expires. An immediate delete or rerun would race the commit.
-  It needs registrations that a deletion can prove to be dead.
-- **Admission before the import of asyncio** needs an earlier TCP handshake too, and gains at most the few ms by which the reply follows the agent's imports.
-- **Starting the analysis before the agent is ready** would then gain an estimated 30. The refusals for the budget, the scratch space and earlier runs would have to leave the agent.
-- **Importing the predictors in stages** would save about 12, but only for an analysis that ends within 20 ms.
+- **An exit that leaves the last requests to the agent** would save up to 36 of 41, and the waits of a study start. But a container or a batch system kills the agent at that moment,
+  in every job. The trace and the deregistration are pipelined, and aiohttp drops a connection's queued requests when it closes. So an ordinary job would lose its trace,
+  or block `pinch delete` until the registration expires. An orphaned agent would also stay a zombie under a process 1 that reaps nothing. This is reasoned, not measured.
+- **A reply before the deregistration's commit** would save 12. A replica without a quorum would then accept the request, which today fails over.
+- **One etcd round less in admission.** It is already one transaction while the dataset is unchanged. The rest is the confirmation on a second member, which protects against a damaged database.
 
-What stands in the way is Python's import time, 150 of the 215, which only a resident process avoids, and the commit at the exit.
+## Untried ideas, in order
 
-## A bug on the way
-
-`test_run_near_the_process_limit_of_a_user_is_refused_or_succeeds` failed once, with 69 at `ulimit -u 10`. The prediction process now starts at launch, and a slow
-first connection gives the agent a second executor thread. Together they left the mount server no thread. With delays inserted at both places, 5 of 5 runs failed without this
-round's changes, and none of 5 before the earlier start of prediction. A run now needs 10 free tasks instead of 8, and with the same delays all 25 runs at limits of 10 to 14 were refused or succeeded.
-Not tested: with TLS, up to three handshake threads compete for the same tasks.
+1. One request with the last trace segment and the deregistration, which a replica completes after a disconnection, and a deletion that waits briefly for ending runs. Then the exit need not wait.
+2. A blocking reader of the first response, with the ClientHello before the fork: an estimated 25 at the start, for a second HTTP reader. Only analyses with long imports would gain.
+3. `msgspec.Struct` instead of the dataclasses: up to 17 on the second chain. Setting a field takes 45 ns instead of 11, so it suits only those outside the read path.
+4. The padding at the admission, before the read path is imported.
