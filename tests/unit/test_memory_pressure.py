@@ -106,7 +106,7 @@ async def test_prediction_process_starts_at_launch_below_512_mib(monkeypatch):
         (256, 128, 29.5, True),
         (256, 64, 30, True),
         (256, 1024, 22.5, True),
-        (512, 160, 29.7, True),
+        (512, 160, 28.8, True),
         (900, 32, 0, True),
         (256, 32, 0, False),
         (24, 8, 0, False),

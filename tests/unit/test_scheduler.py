@@ -1,5 +1,6 @@
 import itertools
 import random
+import tracemalloc
 
 import pytest
 from hypothesis import given, settings
@@ -43,6 +44,20 @@ def test_budget_has_room_for_the_private_memory_of_a_long_run():
     """Two passes over 47 GiB with this budget added 61 MiB to the agent's private memory."""
     budget = divide_budget(2720 * MIB, 160 * MIB)
     assert (budget.memory_slot_count + budget.disk_slot_count) * BLOCK_BYTES + 61 * MIB <= budget.total_bytes
+
+
+@pytest.mark.parametrize("total_mib", [64, 128])
+def test_budget_has_room_for_the_tables_of_one_block_in_each_chunk(total_mib):
+    budget = divide_budget(total_mib * MIB, 64 * MIB)
+    tracemalloc.start()
+    try:
+        scheduler = Scheduler(budget)
+        for chunk_id in range(1 << 30, (1 << 30) + 3 * scheduler.cache.capacity):
+            read_blocks(scheduler, range(chunk_id * BLOCKS_PER_CHUNK, chunk_id * BLOCKS_PER_CHUNK + 1))
+        table_bytes = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert budget.metadata_bytes + budget.memory_slot_count * BLOCK_BYTES + table_bytes <= 64 * MIB
 
 
 def test_too_small_budget_is_refused():

@@ -12,8 +12,8 @@ MIN_DISK_SLOT_COUNT = 16
 # The shared slot table's row and the scheduler's dictionary entries, for a slot of either tier.
 SLOT_OVERHEAD_BYTES = 640
 PLAN_ENTRY_BYTES = 128
-# In a long run, tables and plans outgrow both estimates. This much memory is left for each disk slot.
-DISK_SLOT_MARGIN_BYTES = 512
+# Tables outgrow both estimates in a long run, or with one block in each chunk. This is left for each slot.
+SLOT_MARGIN_BYTES = 512
 
 
 class Budget(NamedTuple):
@@ -65,9 +65,10 @@ def divide_budget(total_bytes: int, max_memory_bytes: int) -> Budget:
     disk_slot_count = (total_bytes - memory_bytes) // BLOCK_BYTES
     if disk_slot_count < MIN_DISK_SLOT_COUNT:
         disk_slot_count = 0
-    slot_bytes = (
-        memory_bytes - metadata_bytes - disk_slot_count * (SLOT_OVERHEAD_BYTES + DISK_SLOT_MARGIN_BYTES)
-    )
+    slot_bytes = memory_bytes - metadata_bytes - disk_slot_count * (SLOT_OVERHEAD_BYTES + SLOT_MARGIN_BYTES)
     return Budget(
-        total_bytes, slot_bytes // (BLOCK_BYTES + SLOT_OVERHEAD_BYTES), disk_slot_count, metadata_bytes
+        total_bytes,
+        slot_bytes // (BLOCK_BYTES + SLOT_OVERHEAD_BYTES + SLOT_MARGIN_BYTES),
+        disk_slot_count,
+        metadata_bytes,
     )

@@ -11,7 +11,7 @@ import math
 from collections import deque
 
 from pinch.model.digest import BLOCK_BYTES
-from pinch.policy.scheduler.budget import DISK_SLOT_MARGIN_BYTES, SLOT_OVERHEAD_BYTES, Budget
+from pinch.policy.scheduler.budget import SLOT_MARGIN_BYTES, SLOT_OVERHEAD_BYTES, Budget
 
 MIN_RESERVE_BYTES = 16 << 20
 RESERVE_SHARE = 1 / 4  # Of the full tier, since a larger tier takes longer to free.
@@ -41,7 +41,7 @@ def reserve_process_memory(budget: Budget, limit_bytes: int) -> Budget:
     table_bytes = (budget.memory_slot_count + budget.disk_slot_count) * SLOT_OVERHEAD_BYTES
     share_bytes = limit_bytes // 4 - budget.metadata_bytes - table_bytes
     if limit_bytes < TINY_WORKER_BYTES:
-        share_bytes = tier_bytes + budget.disk_slot_count * DISK_SLOT_MARGIN_BYTES
+        share_bytes = tier_bytes + budget.disk_slot_count * SLOT_MARGIN_BYTES
     for prediction_bytes in [PREDICTION_PROCESS_BYTES] + [0] * (budget.disk_slot_count > 0):
         remaining_bytes = share_bytes - PROCESS_MARGIN_BYTES - prediction_bytes
         if remaining_bytes >= ESSENTIAL_TIER_BYTES:
