@@ -17,7 +17,6 @@ from pinch.policy.scheduler.plan import Plan
 from pinch.policy.scheduler.tracker import BATCH_BLOCKS, PlanTracker
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
-MAX_UNLOADED_BLOCKS = 4  # A reader copies these from a buffered disk tier for less than their load costs.
 MIN_FRAMED_WINDOW_BLOCKS = 4 * FRAME_BLOCKS  # A window of this size ends at the end of a frame.
 LEAD_MARGIN_MULTIPLE = 2  # A window covers the latency of a fetch, and a margin of this many more.
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
@@ -191,9 +190,6 @@ class Prefetcher:
     def _load_blocks(self, chunk: ChunkState, mask: int, is_ahead: bool) -> int:
         """Pin the first blocks of `mask` whose transfer can start, and return them."""
         cache, speed = self._cache, self._cache.disk_speed
-        if cache.is_disk_buffered and mask.bit_count() <= MAX_UNLOADED_BLOCKS:
-            cache.pin_blocks(chunk.id, mask)
-            return mask
         mask = take_blocks(mask, cache.get_max_prefetch_count(True, is_ahead))
         load_count = speed.max_backlog_blocks - cache.loading_count
         if mask and speed.is_slow and not is_ahead and load_count < min(mask.bit_count(), FRAME_BLOCKS):
