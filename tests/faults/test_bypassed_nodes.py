@@ -30,6 +30,7 @@ def test_publish_bypasses_a_node_and_survives_the_loss_of_another(create_cluster
     with monkeypatch.context() as patches:
         cut_link(patches, cluster.get_node("storage-0").address, is_silent)
         version = cluster.publish_files(FILES)
+    assert "storage-0 is avoided" in (cluster.directory / "logs/metadata-0.log").read_text()
     cluster.kill_nodes("storage-1")
     chunks = list_chunks(cluster, version)
     assert min(count_replicas(cluster, version, chunks)) >= 2
@@ -41,11 +42,11 @@ def test_publish_bypasses_a_node_and_survives_the_loss_of_another(create_cluster
     assert count_replicas(cluster, version, chunks, ["storage-0"]) == {1, 2}
 
 
-def test_node_without_a_substitute_is_named_and_no_version_has_one_copy(create_cluster, monkeypatch):
+def test_node_without_a_substitute_is_not_bypassed(create_cluster, monkeypatch):
     cluster = create_cluster(2)
     with monkeypatch.context() as patches:
         cut_link(patches, cluster.get_node("storage-0").address, False)
         with pytest.raises(UnavailableError, match="cannot store chunks on 2 nodes"):
             cluster.publish_files(FILES, "study", timeout_seconds=8)
-    assert "new chunks bypass storage-0" in cluster.run_pinch("cluster", "status").stdout
+    assert "bypass" not in cluster.run_pinch("cluster", "status").stdout
     assert cluster.publish_files(FILES, "study").number == 1

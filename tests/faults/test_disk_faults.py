@@ -8,6 +8,7 @@ import sys
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from checker.disks import DISK_FAULT_KINDS, LoopDisk
 from pinch.model.digest import CHUNK_BYTES
@@ -18,6 +19,7 @@ from tests.support.faults import (
     hide_damage_from_audit,
     list_chunks,
     read_in_background,
+    update_settings,
     wait_for_exactly_two_replicas,
     wait_for_node_state,
 )
@@ -66,7 +68,16 @@ def restart_with_faulty_function(cluster, name, trigger_path, *fault):
 
 @contextlib.contextmanager
 def use_loop_disk(cluster, name, size_bytes=1 << 30):
+    """The node states the capacity that the others then have, so that it keeps its share of the groups."""
+
+    def state_capacity(settings):
+        usage = shutil.disk_usage(cluster.directory)
+        capacity = (usage.used + usage.free) // (len(cluster.storage_names) - 1)
+        return replace(settings, tuning=replace(settings.tuning, capacity_bytes=capacity))
+
     cluster.kill_nodes(name)
+    if name in cluster.storage_names:
+        update_settings(cluster, name, state_capacity)
     with LoopDisk(cluster.get_data_directory(name), size_bytes) as disk:
         try:
             cluster.start_nodes()

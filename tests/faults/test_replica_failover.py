@@ -173,7 +173,7 @@ async def test_commit_waits_for_a_silent_replica_only_while_it_must():
     endpoints = DatasetEndpoints(None, None, None, http, ["first", "second", "silent"], None)
     guard = RequestGuard(None, "", lambda: bool(is_abandoned))
     async with asyncio.timeout(TIMEOUT_SECONDS):
-        task = asyncio.create_task(endpoints._replicate_manifest(None, guard, "0" * 32))
+        task = asyncio.create_task(endpoints.replicate_manifest(None, guard, "0" * 32))
         await has_failed.wait()
         full_addresses.clear()
         await task
@@ -181,4 +181,4 @@ async def test_commit_waits_for_a_silent_replica_only_while_it_must():
         full_addresses.add("second")
         is_abandoned.append(True)
         with pytest.raises(UnavailableError, match="disconnected"):
-            await endpoints._replicate_manifest(None, guard, "0" * 32)
+            await endpoints.replicate_manifest(None, guard, "0" * 32)

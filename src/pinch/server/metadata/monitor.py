@@ -57,7 +57,8 @@ def update_avoidance(members: list[Member], heartbeats: dict[str, Heartbeat]) ->
 
     reported = [member for member in members if is_reported(member)]
     reported.sort(key=lambda member: not member.is_avoided)
-    names = {member.name for member in reported[: math.ceil(MAX_AVOIDED_FRACTION * len(members))]}
+    max_count = min(math.ceil(MAX_AVOIDED_FRACTION * len(members)), max(len(members) - REPLICA_COUNT, 0))
+    names = {member.name for member in reported[:max_count]}
     return [replace(member, is_avoided=member.name in names) for member in members]
 
 
@@ -177,6 +178,8 @@ class Monitor:
                 if member.is_live != previous.is_live:
                     level, state = (logging.INFO, "live") if member.is_live else (logging.WARNING, "dead")
                     logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
+                if member.is_avoided > previous.is_avoided:
+                    logger.warning("%s is avoided", member.name, extra={"storage_node": member.name})
                 if member.is_full != previous.is_full:
                     level, state = (logging.WARNING, "full") if member.is_full else (logging.INFO, "not full")
                     logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})

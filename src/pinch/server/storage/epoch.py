@@ -52,7 +52,9 @@ class EpochFence:
 
         await self.reach_epoch(epoch)
         # Cancellation does not stop a thread, so it must not release the lock.
-        await asyncio.shield(run_locked())
+        task = asyncio.create_task(run_locked())
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())  # Its caller may have left.
+        await asyncio.shield(task)
 
     async def _refresh_placement(self) -> Placement:
         started_at, known_epoch = time.monotonic(), max(self.min_epoch, self.placement.epoch)
