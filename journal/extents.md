@@ -32,6 +32,9 @@ The rewrite alone passed the Belady, storm and waste tests unchanged. On the rec
 At 6908950 the eleven other runs took 1.40 times their local time (1.93 before), and stalled 13 s (44 before). **The targets of 1.25 and 2 s/GB are not reached.**
 `unit_waveforms` is 70% of the added time. After three further changes, its first run took 4.6 and 4.7 (8.9 before), and its rerun 5.1 twice (4.4 before).
 
+One pass each of `day` (1.50, with 11 s of stall) and of the short idioms (1.88, with 32 s) had no failure. Neither was paired with the old build.
+`pool_of_pixel_patches` took 6.8, with 4.8 s of waits for the disk tier, whose cause was not examined.
+
 Where the agent's main thread spends its CPU seconds, by the module that runs:
 
 | | Eleven other runs: 11.4 GB, 38,000 reads | `unit_waveforms.first`: 1.4 GB, 39,600 reads |
