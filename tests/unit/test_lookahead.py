@@ -32,6 +32,7 @@ FILE_SIZES = dict.fromkeys([*IMAGES, *(f"cells/cell_{index}.npy" for index in ra
 FILE_SIZES |= {f"trials/t{index:04}/{name}.dat": 30_000 for index in range(1500) for name in ("a", "b")}
 FILE_SIZES |= {f"sessions/day-{index}.bin": (2000 + 100 * index) * 100_000 + 128 for index in range(6)}
 FILE_SIZES |= {f"takes/take-{index:03}.bin": 60_000_000 for index in range(400)}
+FILE_SIZES["volume.raw"] = 1 << 30
 FILE_SIZES |= {f"channels/{index}.dat": 80_000_000 for index in range(12)}
 FILE_SIZES |= {
     f"clips/{clip:02}/frame-{index**2:05}.png": 30_000 for clip in range(25) for index in range(150 + clip)
@@ -144,6 +145,13 @@ LOOPS = {
         for index in np.cumsum(generator.geometric(1 / 24, 700)):
             first, last = offsets[index] // 54_000, offsets[index + 1] // 54_000
             read(54_000 * first, int(54_000 * (last + 1 - first)))
+    """,
+    "values and columns of a sparse matrix": """
+        offsets = np.cumsum(generator.integers(8000, 26_000, 20_000))
+        for index in np.cumsum(generator.geometric(1 / 24, 400)):
+            first, last = offsets[index] // 54_000, offsets[index + 1] // 54_000
+            for path, item_bytes in ("signal.bin", 1), ("volume.raw", 2):
+                read(54_000 * item_bytes * first, int(54_000 * item_bytes * (last + 1 - first)), path)
     """,
     "starts and stops": """
         starts = 770 * draw_rows()

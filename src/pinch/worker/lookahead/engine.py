@@ -27,6 +27,7 @@ from pinch.worker.lookahead.refinement import (
     MIN_TABLE_TEST_COUNT,
     add_container,
     add_siblings,
+    add_table,
     needs_refinement,
     needs_table,
 )
@@ -252,17 +253,22 @@ class Lookahead:
             ):
                 self._match_batches(group, self._search.retained_batches)
 
+    def _list_recent_cursors(self) -> list[Cursor]:
+        spaces = itertools.islice(reversed(self._spaces.values()), MAX_SEARCHED_TRACK_COUNT)
+        return [
+            cursor for space in spaces for track in space.tracks.values() if (cursor := track.newest_cursor)
+        ]
+
     def _iterate_followed_batches(self, tracks: list[Track]) -> Iterator[Batch]:
         """One loop may read several arrays, so its next values are sought in their spaces too."""
         streams = {track.miss.stream for track in tracks if track.miss}
-        recent = itertools.islice(reversed(self._spaces.values()), MAX_SEARCHED_TRACK_COUNT)
-        cursors = (
-            track.newest_cursor for space in recent for track in space.tracks.values() if track not in tracks
+        histories = {track.history for track in tracks}
+        return create_batches(
+            cursor.read_run()
+            for cursor in self._list_recent_cursors()
+            if cursor.last_step.stream in streams and cursor.history not in histories
+            if cursor.is_useful and not cursor.columns[0].rule
         )
-        followed = (
-            cursor for cursor in cursors if cursor and cursor.is_useful and cursor.last_step.stream in streams
-        )
-        return create_batches(cursor.read_run() for cursor in followed if not cursor.columns[0].rule)
 
     def _choose_pass_kind(self) -> PassKind | None:
         """The first pass need not wait for a pattern, since its containers are retained."""
@@ -373,7 +379,9 @@ class Lookahead:
             newest = track.newest_cursor
             if not (newest and (source is None or needs_refinement(newest))):
                 return
-            if source is not None:
-                add_container(newest, source)
+            if source is not None and add_container(newest, source):
+                for other in self._list_recent_cursors():  # The loop's other arrays have the same rows.
+                    if other is not newest and other.columns[0].sequence.memory is source.memory:
+                        add_table(other, source)
             self._changed_tracks[track] = None
             yield None

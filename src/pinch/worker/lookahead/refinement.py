@@ -89,24 +89,24 @@ def add_column(cursor: Cursor, sequence: Sequence) -> None:
             cursor.add_column(Column(sequence, axis_map))
 
 
-def add_container(cursor: Cursor, container: Sequence) -> None:
+def add_container(cursor: Cursor, container: Sequence) -> bool:
+    """Return whether it has become the cursor's table."""
     sequence = cursor.columns[0].sequence
     if aligned := align_sequence(container, sequence):
         add_column(cursor, aligned)
         if cursor.needs_file_keys:
             cursor.file_keys = find_file_keys(sequence, [aligned], cursor.pairs, None)
-    if container.encoding.content is not Content.NAME:
-        add_table(cursor, container)
+    return container.encoding.content is not Content.NAME and add_table(cursor, container)
 
 
-def add_table(cursor: Cursor, table: Sequence) -> None:
+def add_table(cursor: Cursor, table: Sequence) -> bool:
     """If the cursor's values are indexes of exact positions in `table`, look them up there."""
     column = cursor.columns[0]
     if not needs_table(cursor) or len(cursor.pairs) < MIN_TABLE_TEST_COUNT:
-        return
+        return False
     keys = cursor.read_keys(cursor.pairs)
     if (keys % 1).any() or not 0 <= keys.min() <= keys.max() <= table.bounds.stop:
-        return
+        return False
     for shifted in (table, table.rebase(-1)):  # It may hold each element's end, or the keys may start at 1.
         sequence = column.sequence._replace(table=shifted)
         for pairs in iterate_alignments(cursor, sequence):
@@ -122,7 +122,8 @@ def add_table(cursor: Cursor, table: Sequence) -> None:
             if is_exact or 4 * axis_map.error < column.axis_map.error:
                 cursor.replace_columns(Column(sequence, axis_map), pairs)
                 add_siblings(cursor)
-                return
+                return True
+    return False
 
 
 def iterate_alignments(cursor: Cursor, sequence: Sequence) -> Iterator[Pairs]:
