@@ -395,6 +395,23 @@ def test_indexes_of_rows_are_found_after_two_steps():
     assert outcome.unused_share < 0.1
 
 
+def test_records_whose_first_two_have_one_file_are_not_followed_in_that_file_alone():
+    paths = [f"sessions/day-{day}.bin" for day in range(2)]
+    arrays = {path: ContiguousArray(path, "frames", 0, (2000, 100, 500), 2) for path in paths}
+
+    def locate_rows(reads):
+        return [(read, arrays[read.path].locate(read.offset, read.length)[0]) for read in reads]
+
+    loop = f"""
+        days = [0, 0, 1, *random.choices([0, 1], k=297)]
+        for path, row in [({paths}[day], random.randrange(2000)) for day in days]:
+            read(100_000 * row, 100_000, path)
+    """
+    outcome = run_loop(loop, FILE_SIZES, locate_rows)
+    assert outcome.miss_count <= 30
+    assert outcome.unused_share < 0.2
+
+
 def test_ascending_values_that_join_into_steps_are_forecast():
     """As through a mapping, a fault reads a window, and a later value within it causes no read."""
     outcome = run_loop("""

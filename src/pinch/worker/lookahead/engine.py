@@ -105,6 +105,7 @@ class Lookahead:
         self._changed_tracks: dict[Track, None] = {}  # Their cursors may have a forecast.
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
+        self._tentative_track: Track | None = None
         self._passes: dict[PassKind, Pass] = {}  # Those that are running.
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
         self._budget = SearchBudget()
@@ -200,6 +201,15 @@ class Lookahead:
                 track.miss = None
 
     def _get_space_tracks(self, space: Space) -> SpaceTracks:
+        track = self._tentative_track
+        if (
+            track
+            and track.is_tentative
+            and (other := track.history.space) is not space
+            and other.kind == space.kind
+        ):
+            track.discard_cursors()  # The values may be positions in records that also select the file.
+            self._changed_tracks[track] = None
         space_tracks = self._spaces.pop(space.key, None)
         if space_tracks is None or space_tracks.space is not space:
             similar = (other for other in reversed(self._spaces.values()) if other.space.kind == space.kind)
@@ -314,7 +324,8 @@ class Lookahead:
                 self._changed_tracks[track] = None
             if cursor is not None and cursor.is_useful:
                 self._search.add_result(candidate.column.sequence)
-                for other in self._spaces.values():
+                self._tentative_track = track if track.is_tentative else None
+                for other in () if track.is_tentative else self._spaces.values():
                     other.add_model(cursor)
                 steps = [*(step for _, step in cursor.pairs), *cursor.other_steps]
                 self._settle_misses({step.stream: sys.maxsize for step in steps})

@@ -18,11 +18,11 @@ from pinch.worker.lookahead.candidates import (
 )
 from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Cursor
 from pinch.worker.lookahead.files import NumberSpace, RankSpace
-from pinch.worker.lookahead.matching import Pairs, Pattern, create_patterns
+from pinch.worker.lookahead.matching import MIN_PATTERN_LENGTH, Pairs, Pattern, create_patterns
 from pinch.worker.lookahead.nesting import MAX_SLICE_LENGTH, InnerLoop, OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
-from pinch.worker.lookahead.spaces import JoinedSpace
+from pinch.worker.lookahead.spaces import ByteSpace, CellSpace, JoinedSpace
 from pinch.worker.lookahead.steps import Step, StepHistory, Visit, list_shared_paths
 
 MAX_CURSOR_COUNT = 64
@@ -89,6 +89,13 @@ class Track:
         if self.previous and self.previous.file_keys:
             return len({step.path for step in steps}) > 1
         return len(steps) > 1 and bool(list_shared_paths(steps))
+
+    @property
+    def is_tentative(self) -> bool:
+        """Whether its cursor has matched indexes of rows, in fewer steps than a pattern needs."""
+        is_array = isinstance(self.history.space, ByteSpace | CellSpace) and not self.history.space.has_names
+        samples = self.previous.columns[0].axis_map.samples if self.previous and is_array else ()
+        return 0 < len(samples) < MIN_PATTERN_LENGTH
 
     @property
     def needs_names(self) -> bool:
@@ -188,6 +195,11 @@ class Track:
             self.add_cursor(result)
         self.outer_loop = result if isinstance(result, OuterLoop) else None
         self.found_count, self.next_outer_search_count = 0, MIN_FOUND_COUNT
+
+    def discard_cursors(self) -> None:
+        for cursor in self.cursors.copy():
+            self._retire_cursor(cursor)
+        self.previous = None
 
     def require_exact_maps(self) -> None:
         self._max_error = self.history.space.tolerance
