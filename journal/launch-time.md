@@ -63,6 +63,24 @@ That led to the last change. From `exec` to the end of an immediate read in a ve
 | With the changes above | 567 | 456 |
 | Pages and padding before the predictors' imports | 514 | 453 |
 
+All changes together, against the same commit with them reverted. 21 runs each, at a load of 95, with another benchmark on the same vCPUs for a part of the time:
+
+| Analysis | Launch | Stall | Exit | Total | CPU |
+| --- | --- | --- | --- | --- | --- |
+| Empty | 275 to 249 | | 107 to 101 | 383 to 366 | 423 to 399 |
+| `import numpy` and one read | 244 to 218 | 42 to 24 | 56 to 60 | 504 to 480 | 577 to 556 |
+
+At a load of 110, 15 runs each showed no gain in the launch: 329 to 324, and 292 to 303 with h5py.
+
+**The main job shows no gain yet.** Six runs of the short day's mix (`motion_correction` and `cell_tuning`, seed 7, in the benchmark's cgroup), five alternating passes at a load of 90 to 130:
+
+| | Launch, s | Slowdown |
+| --- | --- | --- |
+| Before | 2.1, 1.6, 1.2, 1.5, 1.7 | 1.71, 1.72, 1.61, 1.49, 1.52 |
+| After | 1.5, 1.4, 1.5, 1.1, 1.1 | 1.85, 1.82, 1.69, 1.48, 1.76 |
+
+The slowdown is worse in four passes, and the wall times are equal (medians of 15.3 and 15.5 s). The residual varied from 0.6 to 4.3 s, and the local time from 7.5 to 11.6 s, so this
+cannot resolve the expected 0.2 s. Where no core is free, the agent's imports now compete with the analysis's. It needs a quiet machine.
 Without click, the launcher, the agent, the mount server and the supervisor have 38.5 MiB of anonymous PSS instead of 39.3 (one run each). A prediction process adds 16.
 So the memory is nearly unchanged. The agent has 19 of it, almost all private, although it is a fork.
 
