@@ -149,12 +149,13 @@ class Track:
         if batch.texts and space.has_names:
             for steps in self._list_orders():
                 yield from match_names(batch, self.history, steps)
-        if self.previous is not None:
-            yield from match_known_map(batch, self.history, self.miss, self.previous)
+        restarts = [*match_known_map(batch, self.history, self.miss, self.previous)] if self.previous else []
+        yield from restarts
         if len(batch.values):
-            for steps in self._list_orders()[:1] if self.previous is None else ():
-                if len(steps) in EARLY_STEP_COUNTS:
-                    yield from match_rows(batch, space, steps)
+            # A coincidence may have explained the first steps.
+            steps = self.history.list_steps(stream=self.miss.stream)
+            if not restarts and len(steps) in EARLY_STEP_COUNTS:
+                yield from match_rows(batch, space, steps)
             for pattern in self._get_patterns():
                 yield from filter(self._explains_miss, match_pattern(batch, space, pattern))
             if not (space.is_bytes or isinstance(space, JoinedSpace)):
