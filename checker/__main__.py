@@ -67,6 +67,10 @@ def build_parser() -> argparse.ArgumentParser:
         default="no",
         help="pause etcd, and recover with a damaged disk or one from before the restore",
     )
+    run.add_argument(
+        "--disks-mib", type=int, nargs="+", default=[], help="give each node a tmpfs, and fill it at times"
+    )
+    run.add_argument("--audited-nodes", type=int, help="stop only this many nodes in the audit")
     upgrade = commands.add_parser(
         "upgrade", parents=[local], help="upgrade a cluster of an earlier protocol version"
     )
@@ -112,6 +116,8 @@ def main() -> int:
     needs_publisher = is_local or arguments.readers or set(arguments.clients) - {"herd", "tokens"}
     if needs_publisher and not arguments.publishers:
         parser.error("--publishers 0 needs `load`, --readers 0, and no --clients but herd and tokens")
+    if arguments.command == "run" and arguments.disks_mib and arguments.disk_faults != "no":
+        parser.error("--disks-mib and --disk-faults exclude each other")
     os.umask(0o022)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     arguments.directory.mkdir(parents=True, exist_ok=not is_local)
@@ -126,15 +132,17 @@ def main() -> int:
         if arguments.command == "upgrade":
             run_upgrade(cluster, load, Pinch(arguments.pinch, cluster.pinch.config), arguments.seconds)
         else:
-            run_scenario(
-                cluster,
-                load,
-                arguments.faults,
-                arguments.seconds,
-                arguments.longest_fault,
-                arguments.disk_faults,
-                arguments.metadata_faults,
-            )
+            with cluster.mount_small_disks([size * MIB for size in arguments.disks_mib]):
+                run_scenario(
+                    cluster,
+                    load,
+                    arguments.faults,
+                    arguments.seconds,
+                    arguments.longest_fault,
+                    arguments.disk_faults,
+                    arguments.metadata_faults,
+                    arguments.audited_nodes,
+                )
         status = check_histories([load.history.path])
         if status == 0:
             shutil.rmtree(cluster_directory)

@@ -1,16 +1,21 @@
 """A cluster on this machine whose node processes the checker owns."""
 
+import contextlib
 import ctypes
+import itertools
 import json
 import os
 import socket
 import subprocess
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from checker.commands import Pinch, signal_group
+from checker.disks import mount_tmpfs
 
 FIRST_NODE_GROUP_ID = 61000
+METADATA_DISK_BYTES = 768 << 20
 ISOLATED_HOST = "192.0.2.1"  # Not loopback, so TLS is on. It exists only in the checker's namespace.
 
 
@@ -35,6 +40,7 @@ class LocalCluster:
         self.directory, self.is_isolated = directory, is_isolated
         self.pinch = Pinch(executable, directory / "client.toml")
         self.machines: list[list[Node]] = []
+        self.has_small_disks = False
         host = ISOLATED_HOST if is_isolated else "127.0.0.1"
         try:
             self.pinch.call_checked(
@@ -63,6 +69,16 @@ class LocalCluster:
             for node in machine:
                 path = self.directory / "nodes" / node.name / "node.toml"
                 path.write_text(f'machine_id = "machine-{index}"\n{path.read_text()}')
+
+    @contextlib.contextmanager
+    def mount_small_disks(self, sizes: list[int]) -> Iterator[None]:
+        """Unless `sizes` is empty, give each node a tmpfs. The storage nodes take `sizes` in turn."""
+        self.has_small_disks, storage_sizes = bool(sizes), itertools.cycle(sizes)
+        with contextlib.ExitStack() as stack:
+            for node in self.nodes if sizes else []:
+                size = next(storage_sizes) if node.role == "storage" else METADATA_DISK_BYTES
+                stack.enter_context(mount_tmpfs(node.data_directory, size))
+            yield
 
     def select_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]

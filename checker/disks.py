@@ -1,4 +1,4 @@
-"""A data directory on its own ext4 file system, which can fail under a running node. Needs root."""
+"""A data directory on its own file system, which can fill or fail under a running node. Needs root."""
 
 import contextlib
 import fcntl
@@ -6,6 +6,7 @@ import os
 import shutil
 import struct
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,6 +19,33 @@ SHUTDOWN_WITHOUT_LOG_FLUSH = 2
 def run_tool(*words: object) -> None:
     environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
     subprocess.run(list(map(str, words)), check=True, env=environment)
+
+
+@contextlib.contextmanager
+def mount_tmpfs(directory: Path, size_bytes: int) -> Iterator[None]:
+    """Enter and exit only while the directory's node is stopped. The files move to the tmpfs and back."""
+    saved_directory = directory.with_suffix(".saved")
+    directory.rename(saved_directory)
+    directory.mkdir()
+    run_tool("mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "tmpfs", directory)
+    try:
+        run_tool("cp", "-a", f"{saved_directory}/.", directory)
+        shutil.rmtree(saved_directory)
+        yield
+        run_tool("cp", "-a", directory, saved_directory)
+    finally:
+        run_tool("umount", "--lazy", directory)
+    saved_directory.replace(directory)
+
+
+@contextlib.contextmanager
+def fill_disk(directory: Path) -> Iterator[None]:
+    """An unnamed file takes every free block of `directory`'s file system."""
+    with tempfile.TemporaryFile(dir=directory) as file:
+        while free_bytes := shutil.disk_usage(directory).free:
+            with contextlib.suppress(OSError):  # The node has taken some of the space.
+                os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, free_bytes)
+        yield
 
 
 class LoopDisk:

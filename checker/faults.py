@@ -15,7 +15,7 @@ import psutil
 from checker.cluster import LocalCluster, Node
 from checker.commands import wait_until
 from checker.damage import DAMAGE_KINDS, damage_files, restore_files
-from checker.disks import DISK_FAULT_KINDS, LoopDisk
+from checker.disks import DISK_FAULT_KINDS, LoopDisk, fill_disk
 from checker.load import Load
 from checker.runs import RunPlan
 
@@ -23,6 +23,7 @@ RECOVERY_TIMEOUT_SECONDS = 120
 DISK_REPAIR_TIMEOUT_SECONDS = 60
 SINGLE_NODE_KINDS = ("kill", "pause", "empty_disk", "rollback", "empty_disk_after_publish", *DAMAGE_KINDS)
 PARTITION_KINDS = ("partition", "one_way_partition")
+FULL_DISK_KINDS = ("full_disk", "restart_on_full_disk")
 # Each makes the cluster unavailable for a while, and must lose nothing.
 OUTAGE_KINDS = ("restart_all", "restart_all_one_rollback", "metadata_outage", "storage_outage")
 DAMAGED_OUTAGE_KIND = "restart_all_one_damaged"
@@ -50,6 +51,7 @@ class FaultInjector:
     def draw_faults(self) -> Iterator[tuple[str, Node]]:
         """Yield shuffled rounds of all faults, with single-node faults once for each role."""
         kinds = SINGLE_NODE_KINDS + (PARTITION_KINDS if self.cluster.is_isolated else ())
+        kinds += FULL_DISK_KINDS if self.cluster.has_small_disks else ()
         faults = [(kind, role) for kind in kinds for role in ("storage", "metadata")]
         faults += [(kind, "metadata") for kind in OUTAGE_KINDS] + [("drain", "storage")]
         faults += [("machine", "storage")] if self.cluster.machines else []
@@ -73,11 +75,10 @@ class FaultInjector:
         subprocess.run(["cp", "-a", node.data_directory, snapshot_directory], check=True)
 
     def replace_disk(self, node: Node, with_snapshot: bool) -> None:
-        shutil.rmtree(node.data_directory)
+        subprocess.run(["find", node.data_directory, "-mindepth", "1", "-delete"], check=True)
         if with_snapshot:
-            subprocess.run(["cp", "-a", self.get_snapshot_directory(node), node.data_directory], check=True)
-        else:
-            node.data_directory.mkdir()
+            source = f"{self.get_snapshot_directory(node)}/."
+            subprocess.run(["cp", "-a", source, node.data_directory], check=True)
 
     @contextlib.contextmanager
     def keep_stopped(self, nodes: list[Node]) -> Iterator[None]:
@@ -172,6 +173,10 @@ class FaultInjector:
         )
         return result
 
+    def wait_for_publish(self) -> None:
+        self.load.has_published.clear()
+        self.load.has_published.wait(20)
+
     def apply_fault(self, kind: str, node: Node, seconds: float, generator: random.Random) -> None:
         cluster = self.cluster
         if kind in DAMAGE_KINDS:
@@ -182,6 +187,11 @@ class FaultInjector:
             self.damage_during_outage(node, generator)
         elif kind in DISK_FAULT_KINDS:
             self.fail_disk(node, kind, generator)
+        elif kind in FULL_DISK_KINDS:
+            with fill_disk(node.data_directory):
+                with self.keep_stopped([node] if kind == "restart_on_full_disk" else []):
+                    time.sleep(seconds)
+                self.wait_for_publish()
         elif kind in PARTITION_KINDS:
             self.partition_node(node, kind == "one_way_partition", seconds)
         elif kind in ("pause", "storage_outage"):
@@ -198,8 +208,7 @@ class FaultInjector:
             cluster.pinch.call_checked("node", "drain", node.name, "--cancel")
         else:
             if kind == "empty_disk_after_publish":
-                self.load.has_published.clear()
-                self.load.has_published.wait(20)
+                self.wait_for_publish()
             nodes = cluster.select_nodes("metadata") if kind == "metadata_outage" else [node]
             with self.keep_stopped(cluster.nodes if kind.startswith("restart_all") else nodes):
                 if kind == "kill":

@@ -15,9 +15,11 @@ from checker.runs import RunPlan
 from checker.workflows import run_workflow
 
 
-def audit_without_each_node(injector: FaultInjector) -> None:
-    load = injector.load
-    for generation, node in enumerate(injector.cluster.nodes):
+def audit_without_each_node(injector: FaultInjector, node_count: int | None = None) -> None:
+    load, nodes = injector.load, injector.cluster.nodes
+    if node_count is not None:
+        nodes = injector.random.sample(nodes, node_count)
+    for generation, node in enumerate(nodes):
         if node.role == "storage" and generation % 2:
             load.publish_tree(load.datasets[0], "audit", generation)  # No time for a background repair.
         with injector.keep_stopped([node]):
@@ -89,6 +91,7 @@ def run_scenario(
     maximum_fault_seconds: float,
     disk_faults: str,
     metadata_faults: str,
+    audited_node_count: int | None,
 ) -> None:
     injector = FaultInjector(cluster, load, maximum_fault_seconds, disk_faults, metadata_faults)
     try:
@@ -105,7 +108,7 @@ def run_scenario(
             for function in (check_machine_warning, lose_replicas):
                 run_workflow(load, load.create_random(function.__name__), function, cluster)
             injector.wait_for_recovery()
-        audit_without_each_node(injector)
+        audit_without_each_node(injector, audited_node_count)
         restore_metadata(injector)
         read_lost_data(cluster, load)
         republish_lost_data(load)

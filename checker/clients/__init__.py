@@ -16,6 +16,7 @@ from checker.clients import (
     scripts,
     shared_agent,
     sources,
+    studies,
     tags,
     tokens,
 )
@@ -36,6 +37,7 @@ CLIENTS = {
     "computed": computed.run_computed_patterns,
     "sources": create_client(sources.publish_guarded_source, sources.export_over_another_version),
     "appends": create_client(appends.append_concurrently, appends.import_url, appends.save_results),
+    "studies": create_client(studies.run_study),
     "commands": create_client(
         analyses.pin_nested_commands, analyses.swallow_nested_failure, analyses.pass_command_line
     ),
