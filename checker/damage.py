@@ -8,6 +8,9 @@ from pathlib import Path
 
 DAMAGE_KINDS = ("flipped_bytes", "truncated_files", "misdirected_files")
 MAXIMUM_FILE_BYTES = 70 << 20
+# Damage in a smaller file, such as a manifest page, can make a node quarantine all damaged chunks before a
+# worker has read one. The workers' verification of blocks is then not tested.
+LARGE_FILE_BYTES = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -30,12 +33,14 @@ def list_files(directory: Path) -> list[Path]:
     return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
 
 
-def damage_files(directory: Path, kind: str, share: float, generator: random.Random) -> list[DamagedFile]:
+def damage_files(
+    directory: Path, kind: str, share: float, generator: random.Random, minimum_bytes: int = 1
+) -> list[DamagedFile]:
     """Apply `kind` to each regular file below `directory` with probability `share`."""
     damaged_files, content_by_size = [], {}
     for path in list_files(directory):
         with contextlib.suppress(FileNotFoundError):
-            if not path.is_file() or not 0 < path.stat().st_size < MAXIMUM_FILE_BYTES:
+            if not path.is_file() or not minimum_bytes <= path.stat().st_size < MAXIMUM_FILE_BYTES:
                 continue
             if generator.random() >= share or not (original := path.read_bytes()):
                 continue

@@ -14,7 +14,7 @@ import psutil
 
 from checker.cluster import LocalCluster, Node
 from checker.commands import wait_until
-from checker.damage import DAMAGE_KINDS, damage_files, restore_files
+from checker.damage import DAMAGE_KINDS, LARGE_FILE_BYTES, damage_files, restore_files
 from checker.disks import DISK_FAULT_KINDS, LoopDisk, fill_disk
 from checker.load import Load
 from checker.runs import RunPlan
@@ -123,8 +123,9 @@ class FaultInjector:
     def damage_node(self, node: Node, kind: str, seconds: float, generator: random.Random) -> None:
         # A running metadata replica is trusted, so its disk is damaged only while it is stopped.
         is_stopped = node.role == "metadata" or generator.random() < 0.5
+        minimum_bytes = generator.choice([1, LARGE_FILE_BYTES]) if node.role == "storage" else 1
         with self.keep_stopped([node] if is_stopped else []):
-            damaged_files = damage_files(node.data_directory, kind, 0.5, generator)
+            damaged_files = damage_files(node.data_directory, kind, 0.5, generator, minimum_bytes)
         time.sleep(seconds)
         self.wait_for_recovery(may_replace_disk=True)
         restore_files(damaged_files)

@@ -7,7 +7,7 @@ from checker.analysis import INTERFACES
 from checker.clients.tokens import list_token_files, use_token
 from checker.cluster import LocalCluster
 from checker.commands import wait_until
-from checker.damage import damage_files
+from checker.damage import LARGE_FILE_BYTES, damage_files
 from checker.faults import RECOVERY_TIMEOUT_SECONDS, FaultInjector, RecoveryError
 from checker.health import check_machine_warning, lose_replicas
 from checker.load import Load
@@ -64,10 +64,11 @@ def restore_metadata(injector: FaultInjector) -> None:
     load.audit_versions()
 
 
-def read_lost_data(cluster: LocalCluster, load: Load) -> None:
-    """Damage every replica. Analyses that swallow errors must still fail, with the chunk named."""
+def read_lost_data(cluster: LocalCluster, load: Load, minimum_bytes: int) -> None:
+    """Damage every replica of at least `minimum_bytes`. Analyses must fail, although they swallow errors."""
     for node in cluster.select_nodes("storage"):
-        damage_files(node.data_directory, "flipped_bytes", 1, load.create_random("data loss"))
+        generator = load.create_random(f"data loss {minimum_bytes}")
+        damage_files(node.data_directory, "flipped_bytes", 1, generator, minimum_bytes)
     load.execute_plans(
         [
             RunPlan(load.versions[-1], interface, "sequential", 0, True, stall_timeout=5, phase="data_loss")
@@ -110,7 +111,8 @@ def run_scenario(
             injector.wait_for_recovery()
         audit_without_each_node(injector, audited_node_count)
         restore_metadata(injector)
-        read_lost_data(cluster, load)
+        for minimum_bytes in (LARGE_FILE_BYTES, 1):
+            read_lost_data(cluster, load, minimum_bytes)
         republish_lost_data(load)
     except RecoveryError as error:
         load.history.append("recovery_failure", message=str(error))

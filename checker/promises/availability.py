@@ -72,6 +72,8 @@ def check_availability(events: list[Event]) -> Violations:
                 yield event, f"the {kind} failed with status {event['status']}: {event['stderr'][-600:]}"
         elif kind == "tag" and event["status"] not in (0, 1, 2) and not overlaps_outage(event, outages):
             yield event, f"the tag failed with status {event['status']}: {event['stderr'][-600:]}"
+        elif kind in ("gc", "delete") and event["status"] == 69 and not overlaps_outage(event, outages):
+            yield event, f"the {kind} failed with status 69: {event['stderr'][-600:]}"
         elif kind not in ("run", "session") and "Traceback" in event.get("stderr", ""):
             yield event, f"the {kind} crashed: {event['stderr'][-600:]}"
 

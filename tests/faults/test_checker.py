@@ -22,7 +22,7 @@ def test_promises_hold_under_seeded_faults(tmp_path):
     assert summary["faults"].pop("cluster restore") == 1
     assert sum(count for name, count in summary["faults"].items() if not name.startswith("client")) == 5
     assert summary["commands"]["audit run status 0"] >= 6
-    assert summary["commands"]["data_loss run status 69"] == 3
+    assert summary["commands"]["data_loss run status 69"] == 6
     assert summary["coverage"]["runs with sampled allocation"] > 0
     assert summary["completed workflows"]["lose_replicas"] == 1
 
