@@ -789,3 +789,48 @@ the cluster and 1,621 runs, and no memory cgroup.
 
 - `pinch verify` says that it has checked 512 replicas, where it says 415 for the same files without a full disk.
 - `pinch token revoke` exits with 69 and says to reconnect or remove the full node, which is connected. It does not name the full disk.
+
+## Studies, and full and unequal disks (88ce1e4)
+
+The tester is a model that had written none of the code, and then wrote the fix below. **No version or task's result was lost, and no read was wrong. One command hung.**
+The promises are those of [the list above](#what-is-promised), and these of docs/studies.md: an acknowledged result survives `gc` and the loss of a node;
+a superseded attempt exits with 74 and records nothing; a failed retry keeps the earlier result; a commit has exactly the newest results, and refuses a failed task
+and mixed inputs; `--stale-on` names the task whose input has changed. The checker gained the client `studies`, `--disks-mib`, and a rule for status 69 of `gc` and `delete`.
+
+| Mutant | Violations |
+| --- | --- |
+| The budget is always 64 MiB | 90 |
+| A superseded attempt records its result, and every task shows as running | 6 |
+| `gc` ignores uncommitted results | 3 |
+| A publish writes one replica | 6 |
+| The worker verifies no block | **0, in two runs.** 3 after the change below |
+
+The last mutant passed because the nodes had quarantined the damaged chunks before a worker read one, presumably after a report of a damaged manifest page.
+The checker now also damages large files alone. That change came after the start of the two runs below, so only its short run in `tests/faults` has had it.
+
+Both clusters ran as processes on one machine, on tmpfs with TLS, at a load average of 75 to 110. After 12 minutes they were confined to 6 CPUs.
+
+| | Small | Large |
+| --- | --- | --- |
+| Seed; storage nodes | 91001; 4, of 300, 500, 900 and 1,400 MiB | 91002; 34, of 256 MiB |
+| Node and cluster faults | 96 | 96 |
+| - Kills, pauses and drains | 18 | 15 |
+| - Partitions, both ways and one way | 12 | 13 |
+| - Empty and old disks | 19 | 21 |
+| - Full disks, and restarts on them | 12 | 13 |
+| - Damaged files | 18 | 19 |
+| - Outages, and one restore | 17 | 15 |
+| Faults of workers' processes, publishers and mounts | 330 | 192 |
+| Commands; operations of analyses | 3,273; 399,950 | 2,489; 308,620 |
+| Runs: mount, mapping, handles | 292, 296, 351 | 286, 323, 280 |
+| Completed workflows: studies, concurrent appends, saves, imports | 20, 27, 28, 28 | 18, 21, 23, 23 |
+| Collections; those that left no garbage | 326; 184 | 281; 113 |
+| Violations | **2** | 0 |
+
+**Both violations are one hang.** After the readers of a mapping had exited, `fusermount3 -u` of `pinch mount` failed forever, because the server kept the mapped files open.
+Its thread that closes idle files tested a flag before the starting thread had stored it, and exited (since 3da761a). 3767684 fixes that, with a test that fails without it.
+Workers that started after the first 4 minutes had the fix, and the 9 later unmounts succeeded.
+
+**Not covered:** commits after 88ce1e4; a worker that is paused as a whole or cut off, or whose scratch disk is full; lost tasks, concurrent commits of a study, `provenance`,
+and uncommitted results across a restore; the disk tier; failing disks and power loss; the audit without 33 of the large cluster's 37 nodes.
+The other clients, such as herds and the shared agent, ran once without node faults, and had no violation.
