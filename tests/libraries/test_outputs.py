@@ -57,7 +57,9 @@ def test_h5dump_reads_by_path_and_its_rerun_is_prefetched(cluster, study, study_
     expected = run_command(cluster, [*command, study_directory / "session-1.nwb"], tmp_path).stdout
     for _ in range(2):
         options = ["--report", "report.json"]
-        result = run_command(cluster, [*command, "{data}/session-1.nwb"], tmp_path, study, options)
+        # h5dump takes milliseconds, in which its misses could buy the file before the trace has arrived.
+        delayed_command = ["sh", "-c", 'sleep 2; exec "$@"', "sh", *command, "{data}/session-1.nwb"]
+        result = run_command(cluster, delayed_command, tmp_path, study, options)
         assert result.stdout.splitlines()[1:] == expected.splitlines()[1:]  # The first line has the path.
     assert len(expected.splitlines()) > 600
     assert json.loads((tmp_path / "report.json").read_text())["predictors"]["replay"]["used_blocks"] > 0
