@@ -123,3 +123,33 @@ The library suite's own runner is gone too: each workload is now a mix, with a 4
 | e18458f | 2.31, 2.28, 2.35 | 4.31, 4.63, 4.18 | 3.27, 3.61, 3.57 |
 
 The local runs take two thirds of their time on the busy machine above, so every slowdown is larger here. Figures from a busy machine flatter Pinch.
+
+## The account at 503d495
+
+Ranges over three passes of `--short --seed 73` on a 32-vCPU machine over emulated `wan`, with the three suites at once on a third of the cores each. No run failed.
+70e357c had one earlier pass with seed 61, not in alternation, and only `real`'s account of it was recorded. The vCPUs waited 175 s for the host in that pass, and 3, 1 and 78 s in these.
+
+| | `day` | `unseen` | `real` | `real` at 70e357c |
+| --- | --- | --- | --- | --- |
+| **Total slowdown** | **1.56 to 1.67** | **2.28 to 2.43** | **2.09 to 2.17** | |
+| Total slowdown at 70e357c | 1.62 | 5.01 | | 2.47 |
+| Local s | 40.4 to 50.8 | 38.9 to 47.8 | 34.5 to 40.7 | |
+| Launch s | 5.3 to 5.9 | 4.1 to 4.6 | 1.9 to 2.3 | |
+| Exit s | 1.2 to 1.5 | 1.1 to 1.2 | 0.5 to 0.7 | |
+| Stall s: unpredicted | 4.1 to 4.9 | 14.5 to 15.1 | 7.6 to 10.6 | 6.2 |
+| Stall s: predicted, but not requested | 2.6 | 7.3 to 8.9 | 3.2 to 4.1 | 12.6 |
+| Stall s: requested, but late | 4.0 to 4.6 | 11.9 to 14.9 | 19.6 to 23.3 | 15.3 |
+| Stall s: disk tier | 0.0 to 0.1 | 0.8 to 1.0 | 0.8 to 0.9 | 17.3 |
+| Stall s: manifest pages | 0.4 to 0.5 | 0.2 | 0.0 | |
+| Residual s | 6.3 to 9.1 | 14.0 to 15.6 | 1.7 to 4.8 | |
+| **Added CPU s** | 53 to 58 | 101 to 120 | 98 to 113 | |
+| Of it: agent | 25 to 30 | 44 to 56 | 55 to 64 | 78 |
+| Prediction | 11 to 13 | 35 to 40 | 14 to 17 | 28 |
+| Mount | 8 to 9 | 10 to 12 | 16 to 19 | 19 |
+| Launcher | 4 | 3 | 1 to 2 | |
+| Residual | 2 to 5 | 9 | 8 to 15 | |
+| Added CPU s/GB, median | 17.7 to 23.7 | 21.9 to 23.3 | 7.1 to 9.9 | 10.9 |
+
+- **The day's mix shows no change.** Launch, exit and the residual together exceed its stall in every pass.
+- **`real` hardly waits for the disk tier now,** but its unpredicted and late stalls are longer. In the third pass, `unit_waveforms` had 15.8 of the 23.3 s of late stall.
+- **The agent is the largest part of the added CPU time** in every suite. Prediction has been tuned on `unseen` since its first figure of 2.79.
