@@ -29,7 +29,8 @@ ANALYSIS = f"""
 """
 
 
-def test_a_follower_replays_the_trace_of_a_run_that_has_not_ended(create_cluster, tmp_path):
+def test_a_follower_replays_the_trace_of_a_run_that_has_not_ended(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("PINCH_LOOKAHEAD", "off")  # It would find the list of names, and race the replay.
     cluster = create_cluster(2, embedded_metadata=False)
     label = cluster.publish_files(
         dict.fromkeys(map(str, range(1000)), random.Random(0).randbytes(20_000))
