@@ -81,7 +81,7 @@ class WatchedProcess:
         is_alive = status.is_running and status.start_ticks == self._start_ticks
         self.idle_seconds = self.idle_seconds + CHECK_SECONDS if is_idle and is_alive else 0
         self.spin_seconds = self._spin_meter.measure_spin_seconds(b"R" in states)
-        if not is_alive or (self._is_event_loop and count != self._switch_count):
+        if not is_alive:
             self._reset_spin_seconds()
         self._switch_count = count
         self.timeout_factor = 1 if self._is_event_loop or is_stopped else SLEEPING_SERVER_FACTOR
