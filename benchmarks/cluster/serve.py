@@ -18,9 +18,9 @@ import psutil
 from benchmarks.cluster.fixtures import create_cluster, create_source
 from pinch.common.config import ClientConfig
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.connection import Head
 from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.tls import create_client_context, requires_tls
-from pinch.model.chunk_serving import format_response_head
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES, DIGEST_BYTES, hash_blocks
 
 CASES = ((1, 1), (1, 16), (8, 1), (8, 8), (64, 2))  # Blocks in a request, and pipelined requests.
@@ -48,7 +48,6 @@ def read_ranges(server: Server, ranges: list[tuple[Path, int]], block_count: int
     if requires_tls(host):
         context = create_client_context(server.config.ca_certificate)
         connection = context.wrap_socket(connection, server_hostname=host)
-    expected_head = format_response_head(200, TABLE_BYTES + block_count * BLOCK_BYTES)
     with connection, connection.makefile("rb") as stream:
         for index in range(0, len(ranges), depth):
             batch = ranges[index : index + depth]
@@ -60,7 +59,8 @@ def read_ranges(server: Server, ranges: list[tuple[Path, int]], block_count: int
             )
             connection.sendall("".join(requests).encode())
             for _, first_block in batch:
-                assert (head := stream.read(len(expected_head))) == expected_head, head
+                head = Head(b"".join(iter(stream.readline, b"\r\n")) + b"\r\n")
+                assert (head.status, head.length) == (200, TABLE_BYTES + block_count * BLOCK_BYTES)
                 expected_digests = stream.read(TABLE_BYTES)[first_block * DIGEST_BYTES :]
                 digests = hash_blocks(stream.read(block_count * BLOCK_BYTES))
                 assert digests == expected_digests[: block_count * DIGEST_BYTES]

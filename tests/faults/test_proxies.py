@@ -251,7 +251,7 @@ def test_corrupt_bytes_from_a_proxy_are_reported_to_the_replicas(create_cluster)
             fetcher, choose_route = origin._fetcher, origin._fetcher._choose_route
             routes = [Route(fetcher._sources.get_source(proxy_address), replica_index=0)]
             fetcher._choose_route = lambda *arguments: routes.pop() if routes else choose_route(*arguments)
-            fetcher._router.choose_route = partial(choose_intact_replica, fetcher)
+            fetcher.router.choose_route = partial(choose_intact_replica, fetcher)
             return await origin.fetch_chunk(chunk, b"file")
 
     def choose_intact_replica(fetcher, *arguments, excluded, **options):

@@ -15,6 +15,7 @@ TICKET_LIFETIME_SECONDS = 10  # With a node's revocation interval, the 20 s in w
 MAX_HOLDER_COUNT = 3
 SMALL_REQUEST_BLOCKS = 2
 MAX_PEER_REQUEST_BLOCKS = 16
+MAX_LOAD_PERCENT = 100
 OFFER_HEADER = "pinch-offer"
 
 # The bits of the `share` parameter.

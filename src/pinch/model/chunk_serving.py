@@ -35,11 +35,12 @@ def parse_request_line(data: bytes | bytearray) -> tuple[RangeRequest, int] | No
 
 
 @lru_cache(maxsize=256)
-def format_response_head(status: int, length: int, skip_count: int = 0) -> bytes:
+def format_response_head(status: int, length: int, skip_count: int = 0, load_percent: int = 0) -> bytes:
     """The response overtakes skip_count earlier requests of its connection, all of which are prefetch."""
-    skip_header = f"Pinch-Skip: {skip_count}\r\n" if skip_count else ""
+    headers = f"Pinch-Skip: {skip_count}\r\n" if skip_count else ""
+    headers += f"Pinch-Load: {load_percent}\r\n" if load_percent else ""
     phrase = HTTPStatus(status).phrase
-    return f"HTTP/1.1 {status} {phrase}\r\nContent-Length: {length}\r\n{skip_header}\r\n".encode()
+    return f"HTTP/1.1 {status} {phrase}\r\nContent-Length: {length}\r\n{headers}\r\n".encode()
 
 
 def is_ticket_valid(offer: Offer, ticket: bytes, request: RangeRequest, now: float) -> bool:

@@ -12,6 +12,7 @@ Storage nodes, and metadata replicas for manifest pages; the token is a capabili
         The chunk's whole block table, then the data of the requested blocks. A node that has the chunk
         serves it whatever the epoch. PADDING_DIGEST_HEX gives that many blocks of zeros, without a table.
         A request without prefetch=1 may overtake N such requests: its response then has `Pinch-Skip: N`.
+        `Pinch-Load: PERCENT` is the node's recent utilization. It is omitted when that is 0.
         With &share=BITS&hold=MILLISECONDS, and any Offer in a Pinch-Offer header, a storage node may
         answer 307 with a Redirect (see `chunk_request`). Its holders take the same request with
         share=IS_REDIRECTED. A peer's token is the ticket, and it answers 425 until it has the blocks.

@@ -77,6 +77,7 @@ class Head:
     def __init__(self, data: bytes) -> None:
         self.length = 0
         self.skip_count = 0  # How many earlier requests the response has overtaken.
+        self.load_percent = 0
         self.retry_after_seconds = 0.0
         parser = httptools.HttpResponseParser(self)
         try:
@@ -92,9 +93,11 @@ class Head:
             self.retry_after_seconds = float(value)
         elif name.lower() == b"pinch-skip":
             self.skip_count = int(value)
+        elif name.lower() == b"pinch-load":
+            self.load_percent = int(value)
 
 
-_parse_head = functools.lru_cache(32)(Head)  # Responses of equal length have equal heads.
+_parse_head = functools.lru_cache(128)(Head)  # Heads differ only in their length and load.
 
 
 def wrap_socket(

@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable, Container, Sequence
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
-from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
+from pinch.model.chunk_request import MAX_LOAD_PERCENT, MAX_PEER_REQUEST_BLOCKS
 from pinch.model.placement import ClusterMap, StorageNode
 from pinch.policy.routing.speeds import NodeSpeeds
 from pinch.policy.routing.tier import CacheTier
@@ -12,6 +12,7 @@ from pinch.policy.routing.tier import CacheTier
 COLD_CONNECTION_BLOCKS = 32  # What a new connection costs a node.
 # A new connection or a forwarding proxy counts as this many queued blocks, so one replica sends a chunk.
 DETOUR_BLOCKS = 64
+LOAD_SAMPLE_WEIGHT = 1 / 16
 
 
 class SourceState(Protocol):
@@ -45,6 +46,17 @@ class Router(Generic[S]):
         self.speeds = NodeSpeeds()
         self._get_source = get_source
         self._random = random.Random(seed)
+        self._load = 0.0
+        self._load_sample_count = 0
+
+    def get_load(self) -> float:
+        """Return the mean load, from 0 to 1, of the nodes that sent this run's latest responses."""
+        return self._load
+
+    def record_load(self, load_percent: int) -> None:
+        self._load_sample_count += 1
+        weight = max(1 / self._load_sample_count, LOAD_SAMPLE_WEIGHT)
+        self._load += weight * (min(max(load_percent / MAX_LOAD_PERCENT, 0), 1) - self._load)
 
     def record_response(self, source: S, queued_blocks: int, elapsed_seconds: float, now: float) -> None:
         round_trip_seconds = self.tier.round_trip_seconds

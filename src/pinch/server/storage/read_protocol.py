@@ -30,11 +30,6 @@ FIRST_REQUEST_TIMEOUT_SECONDS = 3600
 STALLED_CLIENT_TIMEOUT_MILLISECONDS = 120_000
 
 
-def format_prefix(block_range: BlockRange, skip_count: int) -> bytes:
-    table = block_range.block_table
-    return format_response_head(200, len(table) + block_range.remaining_bytes, skip_count) + table
-
-
 class ReadProtocol(asyncio.Protocol):
     def __init__(self, reader: ChunkReader, create_fallback: ProtocolFactory) -> None:
         self._reader = reader
@@ -124,6 +119,7 @@ class ReadProtocol(asyncio.Protocol):
         cache = reader.remote_cache if request.is_for_cache else None
         if not entry.is_admitted:
             self._user = reader.admit_request(entry.authorization, request)
+            reader.load_meter.record_request(reader.active_response_count - self._is_counted)
             self._first_request_timer.cancel()
             if cache is None and (
                 redirect := reader.find_redirect(request, entry.authorization, entry.offer)
@@ -182,8 +178,12 @@ class ReadProtocol(asyncio.Protocol):
         prefix = b""
         if block_range is None:
             block_range = self._reader.open_range(io, request)
-            prefix = format_prefix(block_range, skip_count)
+            table = block_range.block_table
+            prefix = self._format_head(200, len(table) + block_range.remaining_bytes, skip_count) + table
         return block_range, block_range.read_data(io, prefix, WRITE_BYTES)
+
+    def _format_head(self, status: int, length: int, skip_count: int) -> bytes:
+        return format_response_head(status, length, skip_count, self._reader.load_meter.load_percent)
 
     def _send_data(self, entry: QueuedRequest, block_range: BlockRange, data: bytearray) -> int:
         if self._entry is None:
@@ -206,7 +206,7 @@ class ReadProtocol(asyncio.Protocol):
         length = sum(map(len, parts))
         if status == 200:
             self._reader.statistics.sent_bytes += length
-        head = format_response_head(status, length, self._queue.count_skipped(entry))
+        head = self._format_head(status, length, self._queue.count_skipped(entry))
         self._queue.remove_request(entry)
         self._transport.write(b"".join([head, *parts]))
         return max(length, MESSAGE_COST_BYTES)

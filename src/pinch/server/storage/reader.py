@@ -21,6 +21,7 @@ from pinch.server.node.disk import is_disk_fault
 from pinch.server.storage.cached_io import BlockingIO, CachedIO, ThrottledIO
 from pinch.server.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
 from pinch.server.storage.hot_chunks import HotChunks
+from pinch.server.storage.load import LoadMeter
 from pinch.server.storage.priority import DiskScheduler, WriteScheduler
 from pinch.server.storage.remote_cache import RemoteCache
 
@@ -134,6 +135,7 @@ class ChunkReader:
         self.cached_io = CachedIO(store.data_directory)
         self.blocking_io = BlockingIO()
         self.throttled_io = ThrottledIO()
+        self.load_meter = LoadMeter()
         self.write_scheduler = WriteScheduler()
         self.disk_scheduler = DiskScheduler()
         self.active_response_count = 0  # Responses that are waiting for the disk or for their client.

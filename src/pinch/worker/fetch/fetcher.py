@@ -70,7 +70,7 @@ class Fetcher:
         self._sources = SourcePool(tls_context, memory_slot_count // SLOTS_PER_IDLE_CONNECTION)
         self.site = read_site()
         self.tier = create_tier()
-        self._router = Router(self.tier, self._sources.get_source)
+        self.router = Router(self.tier, self._sources.get_source)
         self.connector = DirectConnector(self._sources, self.tier, processes)
         self.corruption_reporter = CorruptionReporter(tls_context)
         self._stall_timeout = stall_timeout
@@ -116,7 +116,7 @@ class Fetcher:
             if not (source in transfer.tried_sources or is_avoided or is_paused):
                 return Route(source, is_cached=not holder.fingerprint, ticket=holder.ticket)
         block_count = len(transfer.missing_indexes)
-        return self._router.choose_route(
+        return self.router.choose_route(
             transfer.origin.cluster_map,
             transfer.chunk.digest,
             now,
@@ -217,6 +217,8 @@ class Fetcher:
 
     def _record_outcome(self, attempt: Attempt, outcome: Outcome) -> None:
         transfer, route, now = attempt.transfer, attempt.route, time.monotonic()
+        if outcome.status and not route.ticket:
+            self.router.record_load(outcome.load_percent)
         if route.replica_index is not None:
             self._record_cache_outcome(attempt, outcome, now)
         elif route.replica_name is None:
@@ -262,10 +264,8 @@ class Fetcher:
         transfer, block_count = attempt.transfer, attempt.block_count
         route, elapsed_seconds = attempt.route, now - attempt.start_time
         if route.replica_name is not None or route.replica_index is not None:
-            self._router.record_response(
-                route.source, route.queued_blocks + block_count, elapsed_seconds, now
-            )
-        slowdown = self._router.speeds.get_slowdown(route.source.address, now)
+            self.router.record_response(route.source, route.queued_blocks + block_count, elapsed_seconds, now)
+        slowdown = self.router.speeds.get_slowdown(route.source.address, now)
         self._hedging.record_success(block_count, elapsed_seconds / slowdown)
         if not transfer.round_count and len(transfer.tried_sources) == 1:
             self._on_transfer(block_count, transfer.start_time, now)

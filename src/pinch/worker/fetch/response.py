@@ -46,6 +46,7 @@ class Outcome(msgspec.Struct, tag=True, array_like=True, gc=False):
     delivered_bytes: int = 0  # By this request.
     verified_stop: int = 0  # The destination's blocks before this index are verified, by any request.
     block_table: bytes = b""  # Verified, or empty.
+    load_percent: int = 0  # Of the node that has answered.
 
 
 class Destination:
@@ -120,6 +121,7 @@ class RangeResponse:
         table_bytes = count_blocks(size) * DIGEST_BYTES
         data_bytes = min(request.block_count * BLOCK_BYTES, size - request.first_block * BLOCK_BYTES)
         self._outcome.status = status = head.status
+        self._outcome.load_percent = head.load_percent
         if length > table_bytes + data_bytes + MAX_ERROR_BYTES:
             raise ResponseError(f"response has {length} bytes, more than the requested range")
         if status != 200:
