@@ -4,6 +4,7 @@ Only the chunks that the killed node would hold are stored, so 20 GB of data nee
 """
 
 import http.client
+import math
 import os
 import random
 import signal
@@ -74,7 +75,8 @@ def wait_for_status(config: ClientConfig, condition: Callable[[ClusterStatus], b
 @click.argument("directory", type=click.Path(exists=True, path_type=Path))
 @click.option("--size", default="20GB")
 @click.option("--storage-nodes", default=16)
-def main(directory: Path, size: str, storage_nodes: int) -> None:
+@click.option("--idle", is_flag=True, help="Stop the reader when the node is killed.")
+def main(directory: Path, size: str, storage_nodes: int, idle: bool) -> None:
     with create_cluster(directory, storage_nodes) as (cluster, config, _):
         registration, references = call_cluster(
             lambda metadata: store_chunks(metadata, parse_size(size)), config
@@ -84,6 +86,9 @@ def main(directory: Path, size: str, storage_nodes: int) -> None:
         reader = threading.Thread(target=read_chunks, args=(registration, references, samples, is_stopping))
         reader.start()
         try:
+            time.sleep(1)
+            if idle:
+                is_stopping.set()
             killed_at = time.monotonic()
             stop_processes([node for node in cluster.nodes if node.name == "storage-0"], signal.SIGKILL)
             dead_at = wait_for_status(config, lambda status: status.storage_nodes[0].state == "dead")
@@ -92,7 +97,9 @@ def main(directory: Path, size: str, storage_nodes: int) -> None:
             is_stopping.set()
             reader.join()
     before = statistics.mean(seconds for started_at, seconds in samples if started_at < dead_at)
-    during = statistics.mean(seconds for started_at, seconds in samples if started_at >= dead_at)
+    during = statistics.mean(
+        [seconds for started_at, seconds in samples if started_at >= dead_at] or [math.nan]
+    )
     print(
         f"declared dead after {dead_at - killed_at:.1f} s; {len(references) * CHUNK_BYTES / 1e9:.2f} GB "
         f"copied in {repaired_at - dead_at:.1f} s; "

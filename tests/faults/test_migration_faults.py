@@ -19,7 +19,7 @@ from pinch.server.storage import reconciler
 
 pull_missing_chunks = reconciler.pull_missing_chunks
 
-async def pull_or_block(store, inventories, limiter):
+async def pull_or_block(store, inventories, traffic):
     counts = collections.Counter(
         (dataset_id, reference)
         for inventory in inventories.values()
@@ -28,9 +28,18 @@ async def pull_or_block(store, inventories, limiter):
     )
     if any(count > 1 and store.confirm_chunks(key, [item]) for (key, item), count in counts.items()):
         await asyncio.Event().wait()
-    await pull_missing_chunks(store, inventories, limiter)
+    await pull_missing_chunks(store, inventories, traffic)
 
 reconciler.pull_missing_chunks = pull_or_block
+reconcile_group = reconciler.Reconciler._reconcile_group
+
+# While a holder restarts, only one other lists the chunks, and the pull would end the drain.
+async def reconcile_or_block(self, index, traffic):
+    if index in self._rebalancing_groups:
+        await asyncio.Event().wait()
+    await reconcile_group(self, index, traffic)
+
+reconciler.Reconciler._reconcile_group = reconcile_or_block
 """
 
 

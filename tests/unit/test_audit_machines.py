@@ -12,7 +12,7 @@ from pinch.model.ownership import Group, Member, Placement
 from pinch.model.topology import find_equivalent_holder
 from pinch.server.metadata.audit_client import AuditClient, Fingerprints
 from pinch.server.metadata.dataset_audit import DatasetIndex
-from pinch.server.storage.replication import select_single_copies
+from pinch.server.storage.replication import select_exposed_chunks
 
 
 @pytest.mark.parametrize(
@@ -60,7 +60,7 @@ def test_damaged_holder_pulls_a_chunk_that_only_one_other_machine_has(peer_machi
     peers = {
         index: Member("n", "", f"d{index}", machine_id=item) for index, item in enumerate(peer_machine_ids)
     }
-    selected = select_single_copies(inventories, peers, Member("n", "", "own", machine_id="b"))
+    selected = select_exposed_chunks(inventories, peers, Member("n", "", "own", machine_id="b"))
     assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}
 
 
@@ -108,7 +108,7 @@ def test_holders_in_one_failure_domain_are_one_copy(domains, group, expected_hol
 def test_damaged_holder_pulls_a_chunk_that_only_one_other_failure_domain_has(peer_domains, is_pulled):
     inventories = dict.fromkeys(range(2), Inventory({"dataset": ["chunk"]}))
     peers = {index: Member("n", "", item, machine_id=f"m{index}") for index, item in enumerate(peer_domains)}
-    selected = select_single_copies(inventories, peers, Member("n", "", "b", machine_id="own"))
+    selected = select_exposed_chunks(inventories, peers, Member("n", "", "b", machine_id="own"))
     assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}
 
 

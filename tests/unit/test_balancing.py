@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from pinch.common.errors import UsageError
 from pinch.model.balancing import update_placement
-from pinch.model.membership import add_nodes, remove_node, set_draining
+from pinch.model.membership import add_nodes, remove_node, set_copy_count, set_draining
 from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES
@@ -159,8 +159,10 @@ def test_added_node_takes_groups_from_a_full_one():
     assert held_counts[1] in (102, 103)
 
 
-def test_largest_placement_fits_one_transaction_while_its_nodes_fill():
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_largest_placement_fits_one_transaction_while_its_nodes_fill(copy_count):
     placement = create_placement(MAX_NODE_COUNT)
+    placement = set_copy_count(placement, copy_count) or placement
     for start in range(0, MAX_NODE_COUNT, 256):
         placement = set_full(placement, range(start, start + 256))
         assert len(msgspec.msgpack.encode(placement)) < MAX_TRANSACTION_BYTES * 0.9
@@ -188,8 +190,51 @@ def test_membership_changes_are_validated():
         remove_node(create_placement(3), "storage-0", force=False)
 
 
+def test_repair_of_one_of_100_nodes_has_many_sources():
+    placement = create_placement(100)
+    shared_counts = Counter(frozenset(group.owners) for group in placement.groups)
+    assert min(count_owned_groups(placement).values()) >= 40 and max(shared_counts.values()) <= 2
+
+
+def test_third_copies_move_nothing_and_are_balanced():
+    two = create_placement(16)
+    three = set_copy_count(two, 3)
+    assert set(count_owned_groups(three).values()) == {48} and not three.migrating_groups
+    for index, (old, new) in enumerate(zip(two.groups, three.groups, strict=True)):
+        nodes = three.cluster_map.get_read_nodes(get_first_digest(three, index))
+        assert [node.name for node in nodes] == [f"storage-{item}" for item in new.owners]
+        assert list(new.owners)[:2] == list(old.owners)
+    lowered = set_copy_count(three, 2)
+    assert set(count_owned_groups(lowered).values()) == {32}
+    assert all(
+        set(old.owners) <= set(new.holders) for old, new in zip(three.groups, lowered.groups, strict=True)
+    )
+
+
+@pytest.mark.parametrize("change", [{"is_live": False}, {"is_full": True}, {"is_avoided": True}])
+def test_third_owner_without_a_substitute_becomes_a_source(change):
+    before = set_copy_count(create_placement(3), 3)
+    during = change_member(before, 1, **change)
+    assert all((set(group.owners), group.sources) == ({0, 2}, (1,)) for group in during.groups)
+    after = update_placement(during, before.members)
+    assert all(group.owners[1] == after.epoch and not group.sources for group in after.groups)
+
+
+def test_three_copies_need_three_independent_domains():
+    with pytest.raises(UsageError, match="has 2: add a node"):
+        set_copy_count(create_placement(2), 3)
+    members = [replace(create_member(index), machine_id=f"m{index % 2}") for index in range(4)]
+    with pytest.raises(UsageError, match="has 2: add a node"):
+        set_copy_count(add_nodes(Placement(), members), 3)
+    with pytest.raises(UsageError, match="not 4"):
+        set_copy_count(create_placement(5), 4)
+    with pytest.raises(UsageError, match="remain for 3 copies"):
+        set_draining(set_copy_count(create_placement(3), 3), "storage-0", True)
+    assert remove_node(set_copy_count(create_placement(3), 3), "storage-0", force=True).copy_count == 3
+
+
 ACTIONS = ["add", "add-many", "kill", "revive", "drain", "undrain", "remove", "settle", "fill", "free"]
-ACTIONS += ["avoid", "admit", "resize"]
+ACTIONS += ["avoid", "admit", "resize", "copies", "copies"]
 
 
 @pytest.mark.parametrize("added_capacity", [0, 4 << 20])  # `pinch node add` states none.
@@ -216,6 +261,8 @@ def test_holders_are_kept_until_settled(added_capacity, actions):
                 placement = change_member(before, index, is_avoided=action == "avoid")
             elif action == "resize":
                 placement = change_member(before, index, capacity_mebibytes=(number + 1) << 17)
+            elif action == "copies":
+                placement = set_copy_count(before, 5 - before.copy_count)
             elif action in ("drain", "undrain"):
                 placement = set_draining(before, name, action == "drain") or before
             else:
@@ -225,7 +272,9 @@ def test_holders_are_kept_until_settled(added_capacity, actions):
             digest = get_first_digest(placement, group_index)
             old = before.get_group(digest)
             old_owners = {before.members[index].name: epoch for index, epoch in old.owners.items()}
-            assert len({placement.members[index].failure_domain for index in group.owners}) == 2
+            owners = [placement.members[index] for index in group.owners]
+            assert 2 <= len({owner.failure_domain for owner in owners}) == len(owners) <= placement.copy_count
+            assert len(owners) == 2 or all(owner.is_live and not owner.is_bypassed for owner in owners)
             assert len(set(group.holders)) == len(group.holders)
             for index, epoch in group.owners.items():
                 assert epoch > before.epoch or epoch == old_owners[placement.members[index].name]

@@ -21,8 +21,10 @@ def count_homes(placement):
 
 
 def count_moves(before, after):
+    split_factor = len(after.groups) // len(before.groups)
     return sum(
-        len(set(new.homes) - set(old.homes)) for old, new in zip(before.groups, after.groups, strict=True)
+        len(set(new.homes) - set(before.groups[index // split_factor].homes))
+        for index, new in enumerate(after.groups)
     )
 
 
@@ -64,7 +66,7 @@ def test_added_node_gets_its_share_once_it_has_reported_and_nothing_else_moves()
     added = add_nodes(before, [create_member(16, capacity=0)])
     assert count_moves(before, added) == 0
     after = update_placement(added, report_disks(added.members, [4] * 16 + [1]))
-    assert count_moves(before, after) == count_homes(after)[16] in (7, 8)
+    assert count_moves(before, after) == count_homes(after)[16] in (15, 16)
 
 
 def test_disk_that_exceeds_all_others_together_holds_one_copy_of_everything():

@@ -147,8 +147,8 @@ def test_group_is_reconciled_only_if_no_chunk_can_be_hidden(is_intact, inventori
 
 
 async def test_split_keeps_each_group_state(store):
-    members = [Member(f"n{index}", f"host:{index + 1}", f"d{index}", True) for index in range(33)]
-    placements = [add_nodes(Placement(), members[:32])]
+    members = [Member(f"n{index}", f"host:{index + 1}", f"d{index}", True) for index in range(17)]
+    placements = [add_nodes(Placement(), members[:16])]
     placements.append(add_nodes(placements[0], members))
     fence = EpochFence(lambda: asyncio.sleep(0, placements.pop(0)))
     reconciler = Reconciler(SimpleNamespace(name="n0", tuning=Tuning()), store, fence, None)

@@ -1,5 +1,6 @@
 """The cluster's status, for people."""
 
+import datetime
 import os
 import time
 from collections import Counter
@@ -28,6 +29,14 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
     counts = Counter[str](node.state for node in nodes)
     states = ", ".join(f"{counts[state]} {state}" for state in STATES_BY_URGENCY if counts[state])
     click.echo(f"{len(nodes)} storage nodes: {states}" if nodes else "no storage nodes")
+    click.echo(f"{status.copy_count} copies of each chunk are configured")
+    if repair := status.repair:
+        seconds = repair.remaining_seconds
+        click.echo(
+            f"copying between nodes at {format_size(repair.bytes_per_second)}/s: "
+            f"about {format_size(repair.remaining_bytes)} left, "
+            + ("time unknown" if seconds is None else f"{datetime.timedelta(seconds=seconds)} to go")
+        )
     if not status.group_count:
         click.echo("publishing needs storage nodes in 2 failure domains: see `pinch node add --help`")
     if free_sizes := {node.name: node.free_bytes for node in nodes if node.free_bytes is not None}:
@@ -113,6 +122,8 @@ def _print_audit(audit: AuditReport | None, show_all: bool) -> None:
         f"{audit.lost_chunk_count} chunks lost, {audit.single_copy_chunk_count} with one copy, "
         f"in the audit of {max(time.time() - audit.started_at, 0):.0f} s ago"
     )
+    if audit.missing_third_copy_count:
+        click.echo(f"{audit.missing_third_copy_count} chunks lack their third copy")
     for index, item in enumerate(audit.damaged_versions):
         max_path_count = None if show_all else MAX_PATH_COUNT if index < MAX_VERSION_COUNT else 0
         if item.error:

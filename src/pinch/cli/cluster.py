@@ -10,17 +10,20 @@ import click
 
 from pinch.cli._output import print_json, print_table
 from pinch.cli._status import print_cluster_status, print_replicas
-from pinch.common.config import load_client_config
-from pinch.common.errors import UsageError
+from pinch.common.config import ClientConfig, load_client_config
+from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.files import lock_directory, report_file_errors
 from pinch.common.system.interruption import interrupt_on_sigterm
-from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT
+from pinch.model.messages import ClusterStatus
+from pinch.model.ownership import MAX_COPY_COUNT, MAX_NODE_COUNT, MIN_COPY_COUNT
 from pinch.server.metadata.store.settings import MEMBER_COUNT
 from pinch.server.node.settings import Tuning
+from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster.administration import call_cluster, probe_cluster
 from pinch.tools.cluster.launcher import (
     DEFAULT_HOST,
     DEFAULT_STORAGE_NODE_COUNT,
+    RECONCILE_WAIT_SECONDS,
     count_storage_nodes,
     start_cluster,
     stop_cluster,
@@ -37,6 +40,7 @@ from pinch.tools.cluster.provisioning import (
 
 STATUS_POLL_SECONDS = 0.5
 DIRECTORY = click.Path(path_type=Path, file_okay=False)
+COPY_COUNT = click.IntRange(MIN_COPY_COUNT, MAX_COPY_COUNT)
 
 
 @click.group()
@@ -48,7 +52,7 @@ def command() -> None:
 @click.argument("directory", type=DIRECTORY)
 @click.option(
     "--storage-nodes",
-    type=click.IntRange(REPLICA_COUNT, MAX_NODE_COUNT),
+    type=click.IntRange(MIN_COPY_COUNT, MAX_NODE_COUNT),
     help=f"Storage nodes; a larger number adds nodes.  [default: {DEFAULT_STORAGE_NODE_COUNT}]",
 )
 @click.option(
@@ -57,12 +61,25 @@ def command() -> None:
 @click.option(
     "--embedded-metadata", is_flag=True, help="Use one SQLite replica instead of etcd: for throwaway data."
 )
+@click.option("--copies", type=COPY_COUNT, help=f"Copies of each chunk.  [default: {MIN_COPY_COUNT}]")
 def start_local_cluster(
-    directory: Path, storage_nodes: int | None, host: str | None, embedded_metadata: bool
+    directory: Path, storage_nodes: int | None, host: str | None, embedded_metadata: bool, copies: int | None
 ) -> None:
     """Create a cluster on this machine, or restart its stopped nodes. Returns when it is ready."""
     interrupt_on_sigterm()
+    if copies and storage_nodes and storage_nodes < copies:
+        raise UsageError(f"--copies {copies} needs at least {copies} storage nodes, not {storage_nodes}")
     cluster = start_cluster(directory, storage_nodes, host, embedded_metadata)
+    if copies:
+        config = load_client_config(directory / CLIENT_CONFIG_FILE_NAME)
+        if copies < (current_count := call_cluster(fetch_placement, config).copy_count):
+            raise UsageError(
+                f"the cluster is up, and keeps {current_count} copies: "
+                f"`pinch cluster set copies {copies}` lowers the count"
+            )
+        if copies > current_count:
+            _request_copy_count(config, copies)
+            _wait_for_status(config, RECONCILE_WAIT_SECONDS, 0)
     replica_count = sum(node.role == "metadata" for node in cluster.nodes)
     click.echo(
         f"pinch: {count_storage_nodes(directory, cluster)} storage nodes and "
@@ -70,6 +87,44 @@ def start_local_cluster(
         err=True,
     )
     click.echo(f"export PINCH_CONFIG={shlex.quote(str(directory.resolve() / CLIENT_CONFIG_FILE_NAME))}")
+
+
+@command.group("set")
+def set_option() -> None:
+    """Change a setting of the running cluster."""
+
+
+@set_option.command("copies")
+@click.argument("count", type=COPY_COUNT)
+@click.option("--yes", is_flag=True, help="Do not ask for confirmation of a lower count.")
+def set_copies(count: int, yes: bool) -> None:
+    """Keep COUNT copies of each chunk, 2 or 3. Nodes copy or delete in the background."""
+    config = load_client_config()
+    if count < (current_count := call_cluster(fetch_placement, config).copy_count) and not yes:
+        question = f"Delete one of each chunk's {current_count} copies? Two lost nodes can then lose data"
+        click.confirm(question, abort=True, err=True)
+    _request_copy_count(config, count)
+    click.echo(
+        f"pinch: the cluster keeps {count} copies: `pinch cluster status` shows the progress", err=True
+    )
+
+
+def _request_copy_count(config: ClientConfig, count: int) -> None:
+    call_cluster(lambda metadata: metadata.send_request("PUT", "/v1/copies", count), config)
+
+
+def _wait_for_status(
+    config: ClientConfig, timeout_seconds: float, audit_timeout_seconds: float
+) -> tuple[ClusterStatus, UnavailableError | None]:
+    """Return the first healthy status, or the last one."""
+    deadline, audit_deadline = time.monotonic() + timeout_seconds, time.monotonic() + audit_timeout_seconds
+    while True:
+        status, error = call_cluster(
+            lambda metadata: probe_cluster(metadata, audit_deadline - time.monotonic()), config
+        )
+        if status.is_healthy or time.monotonic() >= deadline:
+            return status, error
+        time.sleep(STATUS_POLL_SECONDS + len(status.storage_nodes) / 100)
 
 
 @command.command("down")
@@ -139,15 +194,8 @@ def print_status(
     Without a quorum, shows only the metadata replicas, and exits with status 69.
     """
     config = load_client_config(directory and directory / CLIENT_CONFIG_FILE_NAME)
-    deadline = time.monotonic() + (wait_seconds or 0)
-    audit_deadline = math.inf if check and wait_seconds is None else deadline
-    while True:
-        status, error = call_cluster(
-            lambda metadata: probe_cluster(metadata, audit_deadline - time.monotonic()), config
-        )
-        if status.is_healthy or time.monotonic() >= deadline:
-            break
-        time.sleep(STATUS_POLL_SECONDS + len(status.storage_nodes) / 100)
+    audit_timeout_seconds = math.inf if check and wait_seconds is None else wait_seconds or 0
+    status, error = _wait_for_status(config, wait_seconds or 0, audit_timeout_seconds)
     if as_json:
         print_json(status)
     elif error:

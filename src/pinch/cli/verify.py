@@ -78,7 +78,7 @@ async def print_bad_replicas(
     for name, error in report.unchecked_nodes.items():
         message += f"\npinch: {name} was not checked: {error}"
     if report.is_on_one_machine:
-        message += "\npinch: the storage nodes are on one machine, which holds both replicas of every chunk"
+        message += "\npinch: the storage nodes are on one machine, which holds all replicas of every chunk"
     exit_status = os.EX_UNAVAILABLE if counts["lost"] or report.unchecked_nodes else int(any(counts.values()))
     return Outcome(exit_status, message, {"version": label, "counts": counts, **report._asdict()})
 

@@ -1,10 +1,11 @@
 """Computes the next placement. The result depends only on the arguments."""
 
 import heapq
+import itertools
 import math
 import random
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,8 +13,8 @@ from msgspec.structs import replace
 from pinch.model.capacity import compute_weights
 from pinch.model.ownership import (
     MAX_GROUP_COUNT,
+    MIN_COPY_COUNT,
     MIN_GROUP_COUNT,
-    REPLICA_COUNT,
     Group,
     Member,
     Placement,
@@ -21,6 +22,10 @@ from pinch.model.ownership import (
 from pinch.model.topology import compute_partitions, count_failure_domains
 
 MIN_GROUPS_PER_NODE = 8
+# A node's groups bound how many others repair it, but each run downloads the map (journal/repair.md).
+PREFERRED_GROUPS_PER_NODE = 16
+MAX_PREFERRED_GROUP_COUNT = 8192
+MAX_TIED_CANDIDATE_COUNT = 8
 MAX_DEFERRED_SOURCE_COUNT = 4  # Limits the placement's size, and the nodes that a reader may have to ask.
 
 
@@ -30,6 +35,7 @@ class _Layout(NamedTuple):
     partitions: list[int]
     weights: list[float]
     generator: random.Random
+    copy_count: int
 
     def is_compatible(self, index: int, partners: Iterable[int]) -> bool:
         return all(self.partitions[partner] != self.partitions[index] for partner in partners)
@@ -38,8 +44,9 @@ class _Layout(NamedTuple):
 class _LoadTable:
     """Counts each node's groups, and selects the candidate that one more would fill the least."""
 
-    def __init__(self, layout: _Layout, candidates: list[int], assignments: Iterable[Iterable[int]]) -> None:
+    def __init__(self, layout: _Layout, candidates: list[int], assignments: Sequence[Iterable[int]]) -> None:
         self.loads = Counter(index for assignment in assignments for index in assignment)
+        self._pairs = {pair for assignment in assignments for pair in itertools.permutations(assignment, 2)}
         self._layout = layout
         self._node_heaps: dict[int, list[tuple[float, float, int]]] = {}  # By partition.
         for item in sorted(map(self._create_item, candidates)):
@@ -50,19 +57,29 @@ class _LoadTable:
         return self.loads[index] / self._layout.weights[index]
 
     def assign_node(self, partners: Collection[int], max_level: float = math.inf) -> int | None:
-        """Add a group to a node outside the partners' partitions, whose level then stays below max_level."""
-        skipped = []
-        selected = None
-        while self._partition_heap and self._partition_heap[0][0] < max_level and selected is None:
-            _, _, index = heapq.heappop(self._partition_heap)
-            heap = self._node_heaps[self._layout.partitions[index]]
+        """Add a group to a node outside the partners' partitions, whose level then stays below max_level.
+
+        Of equally full nodes, it prefers one that shares no group with the partners, to add a repair source.
+        """
+        visited_heaps = []
+        selected, candidate_count = None, 0
+        while self._partition_heap and self._partition_heap[0][0] < max_level:
+            level, _, index = heapq.heappop(self._partition_heap)
+            visited_heaps.append(self._node_heaps[self._layout.partitions[index]])
             if self._layout.is_compatible(index, partners):
-                selected = index
-                self.loads[index] += 1
-                heapq.heapreplace(heap, self._create_item(index))
-            skipped.append(heap[0])
-        for item in skipped:
-            heapq.heappush(self._partition_heap, item)
+                selected, max_level = index, math.nextafter(level, math.inf)
+                candidate_count += 1
+                is_new_partner = all((index, partner) not in self._pairs for partner in partners)
+                if is_new_partner or candidate_count == MAX_TIED_CANDIDATE_COUNT:
+                    break
+        if selected is not None:
+            self.loads[selected] += 1
+            self._pairs.update(itertools.permutations((selected, *partners), 2))
+            heapq.heapreplace(
+                self._node_heaps[self._layout.partitions[selected]], self._create_item(selected)
+            )
+        for heap in visited_heaps:
+            heapq.heappush(self._partition_heap, heap[0])
         return selected
 
     def _create_item(self, index: int) -> tuple[float, float, int]:
@@ -71,28 +88,31 @@ class _LoadTable:
 
 
 def update_placement(
-    placement: Placement, members: list[Member], settled_groups: Collection[int] = ()
+    placement: Placement, members: list[Member], settled_groups: Collection[int] = (), copy_count: int = 0
 ) -> Placement:
     """Return the next epoch's placement.
 
-    `members` extends placement.members, with any states changed. The settled_groups, whose owners have both
-    reconciled, lose their sources, except bypassed homes.
+    `members` extends placement.members, with any states changed. The settled_groups, whose owners have all
+    reconciled, lose their sources, except bypassed homes. A copy_count of 0 keeps the placement's.
     """
+    copy_count = copy_count or placement.copy_count
     epoch = placement.epoch + 1
     groups = [
         _settle_group(group, members) if index in settled_groups else group
         for index, group in enumerate(placement.groups)
     ]
-    if count_failure_domains(members) < REPLICA_COUNT:
-        return Placement(epoch, members, groups)
+    if count_failure_domains(members) < MIN_COPY_COUNT:
+        return Placement(epoch, members, groups, copy_count=copy_count)
     groups = groups or [Group((), {})] * MIN_GROUP_COUNT
-    while len(groups) < min(MIN_GROUPS_PER_NODE * len(members), MAX_GROUP_COUNT):
+    may_split = len(members) > len(placement.members) or not placement.groups
+    while may_split and len(groups) < _get_min_group_count(len(members)):
         groups = [group for group in groups for _ in range(2)]
-    layout = _Layout(compute_partitions(members), compute_weights(placement, members), random.Random(epoch))
+    weights = compute_weights(placement, members)
+    layout = _Layout(compute_partitions(members), weights, random.Random(epoch), copy_count)
     candidates = [index for index, member in enumerate(members) if not member.is_draining]
     homes = _assign_homes(layout, candidates, groups)
     # A death or a full disk moves no home, not even one that an earlier release has left unbalanced.
-    if _describe_shares(members) != _describe_shares(placement.members):
+    if _describe_shares(members) != _describe_shares(placement.members) or copy_count != placement.copy_count:
         while _move_homes(layout, candidates, homes):
             pass
     owners = _assign_owners(members, layout, groups, homes)
@@ -103,7 +123,13 @@ def update_placement(
             _reassign_group(group, members, new_homes, new_owners, epoch)
             for group, new_homes, new_owners in zip(groups, homes, owners, strict=True)
         ],
+        copy_count=copy_count,
     )
+
+
+def _get_min_group_count(node_count: int) -> int:
+    preferred_count = min(PREFERRED_GROUPS_PER_NODE * node_count, MAX_PREFERRED_GROUP_COUNT)
+    return min(max(MIN_GROUPS_PER_NODE * node_count, preferred_count), MAX_GROUP_COUNT)
 
 
 def _is_bypassed_home(index: int, members: list[Member], homes: Collection[int]) -> bool:
@@ -168,6 +194,7 @@ def remove_member(placement: Placement, removed_index: int) -> Placement:
             )
             for group in placement.groups
         ],
+        copy_count=placement.copy_count,
     )
 
 
@@ -187,9 +214,16 @@ def _assign_homes(layout: _Layout, candidates: list[int], groups: list[Group]) -
         list({layout.partitions[index]: index for index in group.homes if index in eligible}.values())
         for group in groups
     ]
+    loads = Counter(index for assignment in homes for index in assignment)
+    for assignment in homes:
+        if len(assignment) > layout.copy_count:  # The count has been lowered.
+            assignment.remove(
+                fullest := max(assignment, key=lambda index: loads[index] / layout.weights[index])
+            )
+            loads[fullest] -= 1
     table = _LoadTable(layout, candidates, homes)
     for assignment in homes:
-        while len(assignment) < REPLICA_COUNT and (index := table.assign_node(assignment)) is not None:
+        while len(assignment) < layout.copy_count and (index := table.assign_node(assignment)) is not None:
             assignment.append(index)
     return homes
 
@@ -226,23 +260,25 @@ def _assign_owners(
     # When most nodes are dead, the cause is usually the network, and the rest cannot hold all the data.
     # A node that was added and has never run has taken no capacity away.
     holders = {index for group in groups for index in group.holders}
-    can_substitute = len(live_partitions) >= REPLICA_COUNT and 2 * len(candidates) >= sum(
+    can_substitute = len(live_partitions) >= MIN_COPY_COUNT and 2 * len(candidates) >= sum(
         not member.is_draining and bool(member.is_live or member.machine_id or index in holders)
         for index, member in enumerate(members)
     )
     owners: list[list[int]] = [[] for _ in groups]
 
-    def add_owners(assignment: list[int], preferences: Iterable[int]) -> None:
+    def add_owners(assignment: list[int], preferences: Iterable[int], owner_count: int) -> None:
         for index in preferences:
-            if len(assignment) < REPLICA_COUNT and layout.is_compatible(index, assignment):
+            if len(assignment) < owner_count and layout.is_compatible(index, assignment):
                 assignment.append(index)
 
-    def add_substitutes(indexes: list[int]) -> None:
+    def add_substitutes(indexes: list[int], owner_count: int) -> None:
         # Counting only substitutions spreads the repair traffic evenly.
-        substitutes = (set(assignment) - set(pair) for assignment, pair in zip(owners, homes, strict=True))
+        substitutes = [
+            set(assignment) - set(group_homes) for assignment, group_homes in zip(owners, homes, strict=True)
+        ]
         table = _LoadTable(layout, indexes, substitutes)
         for assignment in owners:
-            while len(assignment) < REPLICA_COUNT and (selected := table.assign_node(assignment)) is not None:
+            while len(assignment) < owner_count and (selected := table.assign_node(assignment)) is not None:
                 assignment.append(selected)
 
     # Avoided and then full nodes come last. Of those, a holder precedes a home, which would copy chunks.
@@ -250,11 +286,15 @@ def _assign_owners(
     for rank in sorted(set(ranks.values())):
         indexes = [index for index in candidates if ranks[index] == rank]
         eligible = set(indexes)
-        for assignment, group, pair in zip(owners, groups, homes, strict=True):
-            preferences = (*group.holders, *pair) if rank else (*pair, *group.holders)
-            add_owners(assignment, (index for index in preferences if index in eligible))
+        # A publish writes to every owner, so a third one must be able to accept it.
+        owner_count = MIN_COPY_COUNT if rank else layout.copy_count
+        for assignment, group, group_homes in zip(owners, groups, homes, strict=True):
+            preferences = (*group.holders, *group_homes) if rank else (*group_homes, *group.holders)
+            add_owners(assignment, (index for index in preferences if index in eligible), owner_count)
         if can_substitute:
-            add_substitutes(indexes)
-    for assignment, pair in zip(owners, homes, strict=True):
-        add_owners(assignment, pair)
+            add_substitutes(indexes, owner_count)
+    for assignment, group, group_homes in zip(owners, groups, homes, strict=True):
+        add_owners(
+            assignment, sorted(group_homes, key=lambda index: index not in group.owners), MIN_COPY_COUNT
+        )
     return owners

@@ -4,8 +4,15 @@ from msgspec.structs import replace
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.balancing import remove_member, update_placement
-from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT, UNREPORTED_CAPACITY, Member, Placement
-from pinch.model.topology import count_failure_domains, count_machines
+from pinch.model.ownership import (
+    MAX_COPY_COUNT,
+    MAX_NODE_COUNT,
+    MIN_COPY_COUNT,
+    UNREPORTED_CAPACITY,
+    Member,
+    Placement,
+)
+from pinch.model.topology import count_failure_domains, count_machines, count_partitions
 
 
 def add_nodes(placement: Placement, new_members: list[Member]) -> Placement | None:
@@ -24,6 +31,19 @@ def add_nodes(placement: Placement, new_members: list[Member]) -> Placement | No
     )
 
 
+def set_copy_count(placement: Placement, copy_count: int) -> Placement | None:
+    if not MIN_COPY_COUNT <= copy_count <= MAX_COPY_COUNT:
+        raise UsageError(f"a cluster keeps {MIN_COPY_COUNT} or {MAX_COPY_COUNT} copies, not {copy_count}")
+    if copy_count == placement.copy_count:
+        return None
+    if (partition_count := count_partitions(placement.members)) < copy_count > placement.copy_count:
+        raise UsageError(
+            f"{copy_count} copies need storage nodes in {copy_count} failure domains that share no machine, "
+            f"but the cluster has {partition_count}: add a node first"
+        )
+    return update_placement(placement, placement.members, copy_count=copy_count)
+
+
 def set_draining(placement: Placement, name: str, is_draining: bool, force: bool = False) -> Placement | None:
     if name not in placement.member_indexes:
         raise NotFoundError(f"the storage node {name!r} does not exist")
@@ -31,21 +51,26 @@ def set_draining(placement: Placement, name: str, is_draining: bool, force: bool
         replace(member, is_draining=is_draining) if member.name == name else member
         for member in placement.members
     ]
-    if placement.groups and count_failure_domains(members) < REPLICA_COUNT:
+    if placement.groups and count_failure_domains(members) < MIN_COPY_COUNT:
         raise UsageError(
-            f"without {name}, fewer than {REPLICA_COUNT} failure domains remain: add a node first"
+            f"without {name}, fewer than {MIN_COPY_COUNT} failure domains remain: add a node first"
         )
-    if not force and count_machines(members) < REPLICA_COUNT <= count_machines(placement.members):
+    if not force and count_machines(members) < MIN_COPY_COUNT <= count_machines(placement.members):
         raise UsageError(
             f"without {name}, all storage nodes are on one machine: add and start a node on another first, "
             f"or run `pinch node remove {name} --force`"
         )
-    if not force and _count_started_domains(members) < REPLICA_COUNT <= _count_started_domains(
+    if not force and _count_started_domains(members) < MIN_COPY_COUNT <= _count_started_domains(
         placement.members
     ):
         raise UsageError(
             f"without {name}, all storage nodes that have started are in one failure domain: start a node of "
             f"another first, or run `pinch node remove {name} --force`"
+        )
+    if not force and count_partitions(members) < placement.copy_count <= count_partitions(placement.members):
+        raise UsageError(
+            f"without {name}, too few independent failure domains remain for {placement.copy_count} copies: "
+            "add a node first, or lower the count with `pinch cluster set copies`"
         )
     return update_placement(placement, members) if members != placement.members else None
 
@@ -59,7 +84,7 @@ def remove_node(placement: Placement, name: str, force: bool) -> Placement | Non
         return None
     if not force and any(index in group.holders for group in placement.groups):
         raise UsageError(
-            f"{name} may hold chunks that have no other 2 replicas: drain it first, "
+            f"{name} may hold chunks that have no other {placement.copy_count} replicas: drain it first, "
             "or pass --force if its disk is lost for good"
         )
     return remove_member(set_draining(placement, name, True, force) or placement, index)

@@ -9,7 +9,7 @@ from blake3 import blake3
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.manifest import PageReference
 from pinch.model.names import NAME_PATTERN
-from pinch.model.ownership import MAX_GROUP_COUNT, Address, Name, Placement
+from pinch.model.ownership import MAX_GROUP_COUNT, MIN_COPY_COUNT, Address, Name, Placement
 from pinch.model.protocol import MAX_MESSAGE_CHARACTERS, Count, Identifier, Provenance, TraceSummary, Version
 from pinch.model.studies import Outcome, Seal
 
@@ -55,6 +55,8 @@ class InventoryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     # Pagination by the digest's first byte: the listing ends with the byte at which it reaches page_size.
     start_byte: Count = 0
     page_size: Count | None = None
+    # By dataset ID, a digest of the requester's chunk names. A dataset with the same digest is not listed.
+    known_digests: dict[Identifier, bytes] = {}
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -70,6 +72,25 @@ class Inspection(IntEnum):
 
     NONE = 0
     STATUS = 1  # It hashes the files that have changed since they were last hashed.
+
+
+class RepairStatus(msgspec.Struct, frozen=True):
+    """The copying between storage nodes, for repair or for rebalancing."""
+
+    remaining_bytes: int  # An estimate.
+    bytes_per_second: int
+    remaining_seconds: int | None  # None while nothing arrives.
+
+
+def sum_repairs(statuses: list[RepairStatus | None]) -> RepairStatus | None:
+    """The whole ends when its slowest part does. Parts that receive nothing have no estimate."""
+    if not (repairs := list(filter(None, statuses))):
+        return None
+    return RepairStatus(
+        sum(item.remaining_bytes for item in repairs),
+        sum(item.bytes_per_second for item in repairs),
+        max((item.remaining_seconds for item in repairs if item.remaining_seconds), default=None),
+    )
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
@@ -90,6 +111,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     disk_bytes: int = 0  # The size of the data directory's file system.
     capacity_bytes: int | None = None  # As the operator has stated it.
     is_avoided: bool = False  # A publisher's report of the node has not expired.
+    repair: RepairStatus | None = None
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -155,6 +177,7 @@ class AuditReport(msgspec.Struct, frozen=True):
     lost_chunk_count: int
     single_copy_chunk_count: int
     damaged_versions: list[VersionDamage]  # The unreadable ones first.
+    missing_third_copy_count: int = 0  # Chunks with two copies, in a cluster that keeps three.
 
 
 class ReplicationStatus(msgspec.Struct, frozen=True):
@@ -184,6 +207,8 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     audit: AuditReport | None = None  # None until the replica has finished its first.
     cache_nodes: list[CacheStatus] = []
     is_audit_running: bool = False  # `audit` is older than the request permits, so is_healthy is false.
+    copy_count: int = MIN_COPY_COUNT
+    repair: RepairStatus | None = None
 
 
 class PublishRegistration(msgspec.Struct, frozen=True):
@@ -199,7 +224,7 @@ class CommitRequest(msgspec.Struct, frozen=True):
     root: PageReference
     size: Count
     file_count: Count
-    epoch: Count  # Every chunk was confirmed on both of its owners in this epoch's placement.
+    epoch: Count  # Every chunk was confirmed on all of its owners in this epoch's placement.
     collection_epoch: Count
     first_number: Count
     latest_number: Count | None = None  # The version that the publisher compared with; 0 if there was none.

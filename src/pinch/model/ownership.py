@@ -6,9 +6,10 @@ from typing import Annotated, Literal
 import msgspec
 
 from pinch.model.names import NAME_PATTERN
-from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode, get_group_index
+from pinch.model.placement import OWNER_FORMATS, ClusterMap, StorageNode, get_group_index
 
-REPLICA_COUNT = 2
+MIN_COPY_COUNT = 2  # A version is saved with these. A group never has fewer owners.
+MAX_COPY_COUNT = 3
 MIN_GROUP_COUNT = 256
 MAX_GROUP_COUNT = 16384
 MAX_NODE_COUNT = 2048
@@ -49,11 +50,11 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
     owners: dict[int, int]
     """Each node that receives the group's writes -> the epoch since which it has done so without a gap."""
     sources: tuple[int, ...] = ()
-    """Former owners, which keep their chunks until both owners have reconciled."""
+    """Former owners, which keep their chunks until `Placement.copy_count` owners have reconciled."""
     move_epoch: int = 0
     """The epoch since which it has had sources. 0 if it has none, or an earlier release wrote the group."""
     is_deferred: bool = False
-    """A source is full. Stored chunks stay where they are, and owners copy only those with one copy."""
+    """A source is full. Stored chunks stay where they are, and owners copy only those that lack a copy."""
 
     @property
     def holders(self) -> tuple[int, ...]:
@@ -65,6 +66,8 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
     members: list[Member] = []
     groups: list[Group] = []  # Empty until members span two failure domains.
     format_version: Literal[1] = 1
+    # A group has fewer owners only while no further node is live, has space and is independent of the others.
+    copy_count: int = MIN_COPY_COUNT
 
     @cached_property
     def member_indexes(self) -> dict[str, int]:
@@ -79,16 +82,20 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
         overrides = {}
         for group_index, group in enumerate(self.groups):
             if group.sources or not all(self.members[index].is_live for index in group.owners):
-                older, newer = sorted(group.owners, key=group.owners.__getitem__)
+                oldest, *newer = sorted(group.owners, key=group.owners.__getitem__)
                 overrides[group_index] = sorted(
-                    (older, *group.sources, newer), key=lambda index: not self.members[index].is_live
+                    (oldest, *group.sources, *newer), key=lambda index: not self.members[index].is_live
                 )
+        pack_owners = OWNER_FORMATS[self.copy_count].pack
         return ClusterMap(
             self.epoch,
             [StorageNode(member.name, member.address) for member in self.members],
-            b"".join(OWNER_PAIR.pack(*group.owners) for group in self.groups),
+            b"".join(
+                pack_owners(*[*group.owners, *group.owners][: self.copy_count]) for group in self.groups
+            ),
             overrides,
             {index for index, member in enumerate(self.members) if not member.is_live},
+            self.copy_count,
         )
 
     def get_group(self, digest: bytes) -> Group:

@@ -5,6 +5,7 @@ import struct
 import msgspec
 
 OWNER_PAIR = struct.Struct("<HH")
+OWNER_FORMATS = {2: OWNER_PAIR, 3: struct.Struct("<HHH")}  # By the count of copies.
 
 
 class StorageNode(msgspec.Struct, frozen=True, array_like=True):
@@ -15,15 +16,17 @@ class StorageNode(msgspec.Struct, frozen=True, array_like=True):
 class ClusterMap(msgspec.Struct):
     epoch: int
     nodes: list[StorageNode]
-    owners: bytes  # For each placement group, an OWNER_PAIR of indexes into `nodes`.
+    owners: bytes  # For each placement group, copy_count indexes into `nodes`, which may repeat.
     overrides: dict[int, list[int]] = {}  # The read order of groups that are migrating or have a dead owner.
     dead_indexes: set[int] = set()
+    copy_count: int = 2
 
     def get_read_nodes(self, digest: bytes) -> list[StorageNode]:
         """Return every node that may hold the chunk, dead nodes last. The first two are preferred."""
-        group_index = get_group_index(digest, len(self.owners) // OWNER_PAIR.size)
+        owner_format = OWNER_FORMATS[self.copy_count]
+        group_index = get_group_index(digest, len(self.owners) // owner_format.size)
         indexes = self.overrides.get(group_index) or dict.fromkeys(
-            OWNER_PAIR.unpack_from(self.owners, group_index * OWNER_PAIR.size)
+            owner_format.unpack_from(self.owners, group_index * owner_format.size)
         )
         return [self.nodes[index] for index in indexes]
 

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from pinch.model.ownership import REPLICA_COUNT, Group, Member
+from pinch.model.ownership import MIN_COPY_COUNT, Group, Member
 
 EARLIEST_MOVE_EPOCH = 2  # The placement of epoch 1 has no sources.
 _KEY_FUNCTIONS: dict[str, Callable[[Member], str]] = {
@@ -33,13 +33,19 @@ def count_machines(members: Iterable[Member]) -> int:
     return len({member.machine_id for member in members if member.machine_id and not member.is_draining})
 
 
+def count_partitions(members: list[Member]) -> int:
+    """Count the independent copies that the members can hold."""
+    pairs = zip(compute_partitions(members), members, strict=True)
+    return len({partition for partition, member in pairs if not member.is_draining})
+
+
 def compute_partitions(members: list[Member]) -> list[int]:
-    """Return each member's partition, under the strictest rule that leaves room for all replicas.
+    """Return each member's partition, under the strictest rule that leaves room for two replicas.
 
     A group's owners are in different partitions. Only members with a known machine select the rule.
     """
     # If those are in one domain, a rule without domains would put both replicas there.
-    spans_domains = count_failure_domains(member for member in members if member.machine_id) >= REPLICA_COUNT
+    spans_domains = count_failure_domains(member for member in members if member.machine_id) >= MIN_COPY_COUNT
     for key_names in _SEPARATION_RULES if spans_domains else ():
         partitions = _find_components(members, key_names)
         known_partitions = {
@@ -47,7 +53,7 @@ def compute_partitions(members: list[Member]) -> list[int]:
             for partition, member in zip(partitions, members, strict=True)
             if member.machine_id and not member.is_draining
         }
-        if len(known_partitions) >= REPLICA_COUNT:
+        if len(known_partitions) >= MIN_COPY_COUNT:
             return partitions
     return _find_components(members, ["domain"])
 
@@ -73,7 +79,7 @@ def find_equivalent_holder(members: list[Member], group: Group, holder: int) -> 
     """Return a source on the machine or in the failure domain of `holder`, or else `holder`.
 
     Their copies count as one. An owner from before the move stays distinct, since any such source was its
-    co-owner, as in a cluster that grows from one machine. So do holders in a domain that has both owners.
+    co-owner, as in a cluster that grows from one machine. So do holders in a domain that has all owners.
     """
     move_epoch = group.move_epoch or EARLIEST_MOVE_EPOCH
     if group.owners.get(holder, move_epoch) < move_epoch:

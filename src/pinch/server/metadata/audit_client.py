@@ -15,7 +15,7 @@ from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.tasks import capture_error, gather_all, run_for_each
 from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
 from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection
-from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
 from pinch.model.topology import find_equivalent_holder
 from pinch.server.metadata.dataset_audit import CopyCounts, DatasetIndex
 from pinch.server.metadata.references import PageLoader, Prefixes, decode_prefixes
@@ -115,7 +115,7 @@ class AuditClient:
                 held_groups.setdefault(holder, []).append(group_index)
         counts = np.zeros(len(index.prefixes), np.uint8)
         first_holders = np.zeros(len(counts), np.int16)
-        mean_file_count = REPLICA_COUNT * len(counts) // max(len(member_indexes), 1)
+        mean_file_count = MIN_COPY_COUNT * len(counts) // max(len(member_indexes), 1)
         step = max(256 * FILES_PER_LISTING // max(mean_file_count, FILES_PER_LISTING), 1)
         is_complete = True
 

@@ -14,6 +14,7 @@ from types import MappingProxyType
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.status import ConflictError
@@ -26,7 +27,7 @@ from pinch.common.transport.tasks import (
 )
 from pinch.model.digest import DIGEST_PREFIX_BYTES
 from pinch.model.messages import AuditReport, Inspection
-from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
 from pinch.model.protocol import Version
 from pinch.server.metadata.audit_client import AuditClient, Fingerprints, get_group_indexes, list_live_holders
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
@@ -73,6 +74,7 @@ class _DatasetState:
     is_complete: bool = False
     lost_prefixes: Prefixes = field(default_factory=lambda: np.empty(0, np.uint64))
     single_copy_count: int = 0
+    missing_third_copy_count: int = 0
     damaged_at: float = -math.inf  # Monotonic: when an audit last found more damage than the one before.
     repairs: dict[Member, list[bytes]] = field(default_factory=dict)  # A digest prefix for each group.
     repair_time: float = math.inf
@@ -189,7 +191,7 @@ class Auditor:
         inspected_at = self._inspected_at
         if started_at > self._next_listing_time - MAX_BURST_SECONDS:
             self._next_listing_time = started_at
-            file_count = REPLICA_COUNT * sum(len(state.index.prefixes) for state in states)
+            file_count = MIN_COPY_COUNT * sum(len(state.index.prefixes) for state in states)
             due_time = inspected_at + file_count / INSPECTED_FILES_PER_SECOND
             inspects = inspected_at < self._requested_since or started_at > due_time
             if datasets:
@@ -210,6 +212,7 @@ class Auditor:
             sum(lost_count for _, lost_count, _ in damage),
             sum(single_copy_count for _, _, single_copy_count in damage),
             sorted(summaries, key=lambda row: row.is_readable),
+            sum(state.missing_third_copy_count for state in states),
         )
         if self._rescue_task is None or self._rescue_task.done():
             self._rescue_task = asyncio.create_task(self._request_rescues())
@@ -265,7 +268,7 @@ class Auditor:
     async def _refresh_placement(self) -> Placement:
         await self._fence.refresh_placement()
         placement = self._fence.placement
-        if (placement.members, placement.groups) != (self._layout.members, self._layout.groups):
+        if replace(placement, epoch=0) != replace(self._layout, epoch=0):
             self._layout = placement
         return placement
 
@@ -283,7 +286,7 @@ class Auditor:
         await self._record_counts(state, dataset_id, versions, fingerprints.placement, counts)
         if state.is_complete and not any(row.summary.error for row in state.damage.values()):
             state.inputs = inputs
-        return REPLICA_COUNT * len(counts)
+        return MIN_COPY_COUNT * len(counts)
 
     async def _record_counts(
         self,
@@ -312,13 +315,15 @@ class Auditor:
         ):
             state.damaged_at = time.monotonic()
         state.lost_prefixes, state.single_copy_count = lost_prefixes, len(single_copies)
+        repairable = prefixes[(counts > 0) & (counts < placement.copy_count)]
+        state.missing_third_copy_count = len(repairable) - len(single_copies)
         group_indexes, first_indexes = await asyncio.to_thread(
-            lambda: np.unique(get_group_indexes(single_copies, len(placement.groups)), return_index=True)
+            lambda: np.unique(get_group_indexes(repairable, len(placement.groups)), return_index=True)
         )
-        lost_groups = get_group_indexes(state.lost_prefixes, len(placement.groups))
-        state.damaged_groups = frozenset(np.union1d(group_indexes, lost_groups).tolist())
+        damaged_groups = get_group_indexes(prefixes[counts < MIN_COPY_COUNT], len(placement.groups))
+        state.damaged_groups = frozenset(np.flatnonzero(np.bincount(damaged_groups)).tolist())
         state.repairs = {}
-        for group_index, prefix in zip(group_indexes, single_copies[first_indexes].tolist(), strict=True):
+        for group_index, prefix in zip(group_indexes, repairable[first_indexes].tolist(), strict=True):
             for holder in placement.groups[group_index].holders:
                 state.repairs.setdefault(placement.members[holder], []).append(
                     prefix.to_bytes(DIGEST_PREFIX_BYTES)

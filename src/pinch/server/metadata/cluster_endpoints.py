@@ -19,7 +19,7 @@ from pinch.common.transport.server import (
     require_role,
 )
 from pinch.common.transport.tasks import gather_all, list_task_failures
-from pinch.model.membership import add_nodes, remove_node, set_draining
+from pinch.model.membership import add_nodes, remove_node, set_copy_count, set_draining
 from pinch.model.messages import (
     ReplicaStatus,
 )
@@ -67,6 +67,7 @@ class ClusterEndpoints:
     def get_routes(self) -> list[web.RouteDef]:
         admin_routes = [
             web.get("/v1/status", self._get_status),
+            web.put("/v1/copies", self._set_copy_count),
             web.post("/v1/nodes", self._add_nodes),
             web.put(f"/v1/nodes/{NAME}/draining", self._set_draining),
             web.delete(f"/v1/nodes/{NAME}", self._remove_node),
@@ -124,6 +125,10 @@ class ClusterEndpoints:
             await self._http.send_request(address, "PUT", "/v1/avoidance", body, timeout_seconds=5)
         logger.warning("%s is slow or unreachable for a publisher", name, extra={"requester": claims.subject})
         return create_response()
+
+    async def _set_copy_count(self, request: web.Request) -> web.Response:
+        copy_count = await read_message(request, int)
+        return await self._change_placement(request, partial(set_copy_count, copy_count=copy_count))
 
     async def _add_nodes(self, request: web.Request) -> web.Response:
         members = await read_message(request, list[Member], 1 << 20)

@@ -18,7 +18,7 @@ from pinch.model.manifest import (
     parse_segment_path,
 )
 from pinch.model.messages import MAX_DAMAGED_PATH_COUNT, ChunkDamage, VersionDamage
-from pinch.model.ownership import REPLICA_COUNT
+from pinch.model.ownership import MIN_COPY_COUNT
 from pinch.model.protocol import Version
 from pinch.server.metadata.references import (
     PageLoader,
@@ -100,7 +100,7 @@ class DatasetIndex:
 
     async def describe_damage(self, versions: list[Version], counts: CopyCounts) -> list[DamagedVersion]:
         """Name the damaged versions and their files."""
-        has_damage = bool((counts < REPLICA_COUNT).any())
+        has_damage = bool((counts < MIN_COPY_COUNT).any())
         search = DamageSearch(self._load_pages, self.prefixes, counts)
         results = []
         for version in versions:
@@ -148,8 +148,8 @@ class DamageSearch:
         def visit_page(reference: ChunkReference, page: Page) -> None:
             copy_counts = self._get_copy_counts([(b"", reference.digest), *iterate_chunk_items(page)])
             unsummed[reference] = _SubtreeDamage(
-                [int((copy_counts == count).sum()) for count in range(REPLICA_COUNT)],
-                [bool((copy_counts[1:] == count).any()) for count in range(REPLICA_COUNT)],
+                [int((copy_counts == count).sum()) for count in range(MIN_COPY_COUNT)],
+                [bool((copy_counts[1:] == count).any()) for count in range(MIN_COPY_COUNT)],
                 [child.chunk for child in page.children],
             )
 
@@ -162,7 +162,7 @@ class DamageSearch:
                 stack += pending
             else:
                 parts = [unsummed.pop(stack[-1]), *(self._subtrees[child] for child in damage.children)]
-                for kind in range(REPLICA_COUNT):
+                for kind in range(MIN_COPY_COUNT):
                     damage.chunk_counts[kind] = min(sum(p.chunk_counts[kind] for p in parts), MAX_USE_COUNT)
                     damage.has_damaged_file[kind] = any(part.has_damaged_file[kind] for part in parts)
                 self._subtrees[stack.pop()] = damage

@@ -2,8 +2,16 @@
 
 from collections import Counter, defaultdict
 
-from pinch.model.messages import AuditReport, ClusterStatus, Heartbeat, NodeState, NodeStatus, ReplicaStatus
-from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.messages import (
+    AuditReport,
+    ClusterStatus,
+    Heartbeat,
+    NodeState,
+    NodeStatus,
+    ReplicaStatus,
+    sum_repairs,
+)
+from pinch.model.ownership import Member, Placement
 from pinch.model.topology import count_machines
 from pinch.server.metadata.monitor import count_reconciled_owners
 
@@ -42,6 +50,7 @@ def create_cluster_status(
         and not is_audit_running
         and audit is not None
         and not audit.damaged_versions
+        and not audit.missing_third_copy_count
         and all(replica.has_quorum for replica in replicas)
     )
     return ClusterStatus(
@@ -62,6 +71,8 @@ def create_cluster_status(
         ],
         audit,
         is_audit_running=is_audit_running,
+        copy_count=placement.copy_count,
+        repair=sum_repairs([heartbeat.repair for heartbeat in heartbeats.values()]),
     )
 
 
@@ -74,9 +85,14 @@ def find_under_replicated_groups(placement: Placement, heartbeats: dict[str, Hea
 def _list_layout_warnings(placement: Placement, replicas: list[ReplicaStatus]) -> list[str]:
     members = [member for member in placement.members if member.machine_id and not member.is_draining]
     if count_machines(members) == 1:
-        return ["the storage nodes are on one machine, which holds both replicas of every chunk"]
+        return ["the storage nodes are on one machine, which holds all replicas of every chunk"]
     first_members: dict[str, Member] = {}
     warnings = {}
+    if placement.groups and (home_count := len(placement.groups[0].homes)) < placement.copy_count:
+        warnings["copies"] = (
+            f"the storage nodes can hold only {home_count} of {placement.copy_count} copies: "
+            "add a node on another machine and in another failure domain"
+        )
     replica_machine_ids = [replica.machine_id for replica in replicas if replica.machine_id]
     if len(set(replica_machine_ids)) < len(replica_machine_ids):
         warnings[""] = "metadata replicas share a machine, whose loss would end the quorum"
@@ -92,13 +108,13 @@ def _list_layout_warnings(placement: Placement, replicas: list[ReplicaStatus]) -
 
 def _is_replicated(placement: Placement, group_index: int, heartbeats: dict[str, Heartbeat]) -> bool:
     """A migrating group is fully replicated as long as no holder has lost what it acknowledged."""
-    if count_reconciled_owners(placement, group_index, heartbeats) == REPLICA_COUNT:
+    if count_reconciled_owners(placement, group_index, heartbeats) == placement.copy_count:
         return True
-    if not placement.groups[group_index].sources:  # No former owner has what an unreconciled one lacks.
+    group = placement.groups[group_index]
+    # Without sources, no former owner has what an unreconciled one lacks.
+    if not group.sources or len(group.owners) < placement.copy_count:
         return False
-    holders = (
-        heartbeats.get(placement.members[index].name) for index in placement.groups[group_index].holders
-    )
+    holders = (heartbeats.get(placement.members[index].name) for index in group.holders)
     return all(heartbeat and group_index not in heartbeat.damaged_groups for heartbeat in holders)
 
 

@@ -7,7 +7,7 @@ from typing import get_args
 from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily as Gauge
 
-from pinch.model.messages import ClusterStatus, NodeState
+from pinch.model.messages import ClusterStatus, NodeState, RepairStatus
 from pinch.server.metadata.store.interface import StoreState
 
 
@@ -19,7 +19,7 @@ def collect_replica_metrics(state: StoreState, status: ClusterStatus) -> Iterato
         return
     yield Gauge("pinch_groups", "Placement groups.", status.group_count)
     yield Gauge(
-        "pinch_under_replicated_groups", "Groups without 2 known copies.", status.under_replicated_group_count
+        "pinch_under_replicated_groups", "Groups that may lack a copy.", status.under_replicated_group_count
     )
     yield Gauge("pinch_migrating_groups", "Groups with a former owner.", status.migrating_group_count)
     counts = Counter(node.state for node in status.storage_nodes)
@@ -27,6 +27,9 @@ def collect_replica_metrics(state: StoreState, status: ClusterStatus) -> Iterato
     for node_state in get_args(NodeState):
         nodes.add_metric([node_state], counts[node_state])
     yield nodes
+    repair = status.repair or RepairStatus(0, 0, 0)
+    yield Gauge("pinch_repair_remaining_bytes", "What nodes have yet to copy.", repair.remaining_bytes)
+    yield Gauge("pinch_repair_bytes_per_second", "The rate of that copying.", repair.bytes_per_second)
     if audit := status.audit:
         yield Gauge("pinch_audit_timestamp_seconds", "The start of the last audit.", audit.started_at)
         yield Gauge("pinch_lost_chunks", "Chunks that no answering node has.", audit.lost_chunk_count)

@@ -17,7 +17,7 @@ from pinch.common.transport.tasks import capture_error, gather_all, repeat_forev
 from pinch.model.balancing import update_placement
 from pinch.model.capacity import update_capacities
 from pinch.model.messages import Heartbeat
-from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
 from pinch.model.topology import find_silent_machine, update_machine_ids
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.degradation import DegradationTracker
@@ -57,7 +57,7 @@ def update_avoidance(members: list[Member], heartbeats: dict[str, Heartbeat]) ->
 
     reported = [member for member in members if is_reported(member)]
     reported.sort(key=lambda member: not member.is_avoided)
-    max_count = min(math.ceil(MAX_AVOIDED_FRACTION * len(members)), max(len(members) - REPLICA_COUNT, 0))
+    max_count = min(math.ceil(MAX_AVOIDED_FRACTION * len(members)), max(len(members) - MIN_COPY_COUNT, 0))
     names = {member.name for member in reported[:max_count]}
     return [replace(member, is_avoided=member.name in names) for member in members]
 
@@ -160,7 +160,7 @@ class Monitor:
         settled_groups = {
             index
             for index in placement.migrating_groups
-            if count_reconciled_owners(placement, index, self.heartbeats) == REPLICA_COUNT
+            if count_reconciled_owners(placement, index, self.heartbeats) == placement.copy_count
         }
         # An epoch change makes publishers and nodes retry, so a long migration settles in batches.
         is_settling_due = (

@@ -31,7 +31,7 @@ class RelayEndpoints:
         )
 
     async def _list_chunks(self, request: web.Request) -> web.Response:
-        selection = await read_message(request, InventoryRequest)
+        selection = await read_message(request, InventoryRequest, MAX_REFERENCES_BYTES)
         return await self._forward_request(request, "/v1/inventory", selection)
 
     async def _fetch_chunks(self, request: web.Request) -> web.Response:

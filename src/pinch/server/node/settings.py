@@ -25,7 +25,7 @@ class Tuning(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
 
     failure_timeout_seconds: Positive = 10
     disk_timeout_seconds: Positive = 15
-    repair_bytes_per_second: Positive = 24 << 20
+    repair_bytes_per_second: Positive | None = None
     capacity_bytes: Annotated[int, msgspec.Meta(gt=0)] | None = None
     reconcile_interval_seconds: Positive = 3600
     revocation_interval_seconds: Positive = 10

@@ -20,6 +20,8 @@ import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
+from blake3 import blake3
+
 from pinch.common.errors import UsageError
 from pinch.common.system.files import sync_path
 from pinch.common.system.synchronizer import Synchronizer
@@ -33,7 +35,6 @@ from pinch.model.digest import (
     hash_blocks,
 )
 from pinch.model.messages import Chunk, InventoryRequest
-from pinch.model.placement import get_group_index
 from pinch.server.node.disk import DiskMonitor, is_disk_fault
 
 HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
@@ -194,19 +195,43 @@ class ChunkStore:
 
     def list_chunks(self, request: InventoryRequest) -> dict[str, list[ChunkReference]]:
         """Return the selected chunks by dataset ID."""
-        start, stop = (256 * (request.group_index + offset) for offset in (0, 1))
-        first_bytes = range(start // request.group_count, min(-(-stop // request.group_count), 256))
         chunks: dict[str, list[ChunkReference]] = {}
         dataset_ids = [request.dataset_id] if request.dataset_id else self.list_dataset_ids()
-        for first_byte in range(max(first_bytes.start, request.start_byte), first_bytes.stop):
+        for first_byte in _list_first_bytes(request):
             for dataset_id in dataset_ids:
-                for reference in self._list_directory(f"{self.root}/{dataset_id}/{first_byte:02x}"):
-                    if get_group_index(reference.digest, request.group_count) == request.group_index:
+                directory = f"{self.root}/{dataset_id}/{first_byte:02x}"
+                names = self._list_group_names(directory, request)
+                if request.known_digests.get(dataset_id) == _hash_names(names):
+                    continue
+                for name in filter(DIGEST_PATTERN.fullmatch, names):
+                    if (file_size := self._get_file_size(f"{directory}/{name}")) is not None:
+                        reference = ChunkReference(bytes.fromhex(name), get_data_size(file_size))
                         chunks.setdefault(dataset_id, []).append(reference)
             if request.page_size and sum(map(len, chunks.values())) >= request.page_size:
                 break
         self.disk.check_directories()
         return chunks
+
+    def compute_group_digests(self, request: InventoryRequest) -> dict[str, bytes]:
+        """Return `known_digests` for a group of the placement. The names that they cover are durable."""
+        (first_byte,) = _list_first_bytes(request)
+        digests, unsynced_paths = {}, []
+        for dataset_id in self.list_dataset_ids():
+            directory = f"{self.root}/{dataset_id}/{first_byte:02x}"
+            if names := self._list_group_names(directory, request):
+                digests[dataset_id] = _hash_names(names)
+                if directory not in self._durable_directories:
+                    unsynced_paths.append(f"{directory}/{names[0]}")
+        # As in confirm_chunks. A writer records its path before the rename, so after the listing it is here.
+        listed_directories = {f"{self.root}/{dataset_id}/{first_byte:02x}" for dataset_id in digests}
+        unsynced_paths += (
+            path for path in tuple(self._unsynced_paths) if os.path.dirname(path) in listed_directories
+        )
+        if unsynced_paths:
+            with self._begin_writes() as sync_paths:
+                self._sync_names(unsynced_paths, sync_paths)
+        self.disk.check_directories()
+        return digests
 
     def iterate_file_statuses(self, dataset_id: str) -> Iterator[tuple[bytes, os.stat_result | None]]:
         """Yield the digest and the status of each chunk name. The status is None without a regular file."""
@@ -252,12 +277,19 @@ class ChunkStore:
             return os.listdir(directory)
         return []
 
-    def _list_directory(self, directory: str) -> list[ChunkReference]:
-        references = []
-        for name in filter(DIGEST_PATTERN.fullmatch, self._list_names(directory)):
-            if (file_size := self._get_file_size(f"{directory}/{name}")) is not None:
-                references.append(ChunkReference(bytes.fromhex(name), get_data_size(file_size)))
-        return references
+    def _list_group_names(self, directory: str, request: InventoryRequest) -> list[str]:
+        """Return the names of the regular files in the group's range. Only a symlink costs a system call."""
+        start, stop = (-(-(request.group_index + offset << 32) // request.group_count) for offset in (0, 1))
+        first_name, last_name = f"{start:08x}", f"{stop - 1:08x}g"
+        with (
+            self.disk.guard_operation("read", directory),
+            contextlib.suppress(FileNotFoundError),
+            os.scandir(directory) as entries,
+        ):
+            return [
+                entry.name for entry in entries if first_name <= entry.name < last_name and entry.is_file()
+            ]
+        return []
 
     def _get_file_size(self, path: str) -> int | None:
         return status.st_size if (status := self._get_file_status(path)) else None
@@ -354,6 +386,17 @@ class ChunkStore:
         for name in self._quarantined_names & {f"{dataset_id}-{name}" for name in digest_names}:
             self._delete_file(f"{self._quarantine_directory}/{name}")
             self._quarantined_names.discard(name)
+
+
+def _list_first_bytes(request: InventoryRequest) -> range:
+    start, stop = (256 * (request.group_index + offset) for offset in (0, 1))
+    return range(
+        max(start // request.group_count, request.start_byte), min(-(-stop // request.group_count), 256)
+    )
+
+
+def _hash_names(names: list[str]) -> bytes:
+    return blake3(os.fsencode("/".join(sorted(names)))).digest()
 
 
 def _write_chunk_file(path: str, chunk: Chunk) -> None:

@@ -82,9 +82,11 @@ class ChunkClient:
         dataset_id: str,
         batch: Sequence[ChunkReference],
         timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        is_background: bool = False,
     ) -> list[Chunk]:
         """Return the chunks of one batch that the node holds. The caller verifies them."""
-        body = await self._post(f"/v1/chunks/{dataset_id}/fetch", batch, timeout_seconds=timeout_seconds)
+        path = f"/v1/chunks/{dataset_id}/fetch"
+        body = await self._post(path, batch, timeout_seconds=timeout_seconds, background=int(is_background))
         return decode_message(body, list[Chunk])
 
     async def verify_chunks(

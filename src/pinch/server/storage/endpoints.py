@@ -30,6 +30,7 @@ from pinch.model.messages import (
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.reader import ChunkReader
+from pinch.server.storage.repair_traffic import RepairThrottle
 from pinch.server.storage.verification import ChunkVerifier
 
 MAX_REFERENCES_BYTES = 64 * MAX_REFERENCE_COUNT
@@ -48,6 +49,7 @@ class ChunkEndpoints:
         self._reader = reader
         self._fence = fence
         self._describe_group = describe_group
+        self._repair_throttle = RepairThrottle(lambda: reader.statistics.request_count)
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -119,6 +121,8 @@ class ChunkEndpoints:
         references = await read_message(request, References, MAX_REFERENCES_BYTES)
         if len(references) > MAX_BATCH_CHUNK_COUNT:
             raise UsageError(f"a fetch may request at most {MAX_BATCH_CHUNK_COUNT} chunks")
+        if get_integer_parameter(request, "background", 0):
+            await self._repair_throttle.acquire_bytes(sum(reference.size for reference in references))
 
         def read_chunks() -> list[Chunk]:
             chunks = []
@@ -142,7 +146,7 @@ class ChunkEndpoints:
 
     async def _list_chunks(self, request: web.Request) -> web.Response:
         get_claims(request).require_role("node")
-        selection = await read_message(request, InventoryRequest)
+        selection = await read_message(request, InventoryRequest, MAX_REFERENCES_BYTES)
         if epoch := get_integer_parameter(request, "epoch", 0):
             await self._fence.require_epoch(epoch)
         before = self._describe_group(selection)

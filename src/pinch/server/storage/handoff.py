@@ -1,4 +1,4 @@
-"""Deletes the chunks of groups that a node no longer holds, each after both owners have verified it."""
+"""Deletes the chunks of groups that a node no longer holds, each after all owners have verified it."""
 
 import asyncio
 from collections.abc import Collection
@@ -6,7 +6,6 @@ from functools import partial
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import HttpClient
-from pinch.common.transport.tasks import RateLimiter
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import InventoryRequest
 from pinch.model.ownership import Placement
@@ -14,12 +13,13 @@ from pinch.model.placement import get_group_index
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient, group_by_owner, split_into_batches
 from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.repair_traffic import CopyTraffic
 
 MAX_DELETION_BYTES = 1 << 40  # Deletions are limited by count alone.
 
 
 async def hand_off_surplus_chunks(
-    store: ChunkStore, fence: EpochFence, http: HttpClient, held_groups: Collection[int], limiter: RateLimiter
+    store: ChunkStore, fence: EpochFence, http: HttpClient, held_groups: Collection[int], traffic: CopyTraffic
 ) -> None:
     """held_groups must belong to the fence's current placement."""
     placement = fence.placement
@@ -34,7 +34,7 @@ async def hand_off_surplus_chunks(
                 item for item in references if get_group_index(item.digest, group_count) not in held_groups
             )
             for batch in split_into_batches(surplus, MAX_DELETION_BYTES):
-                await _copy_to_owners(store, placement, http, limiter, dataset_id, batch)
+                await _copy_to_owners(store, placement, http, traffic, dataset_id, batch)
                 await fence.run_deletion(placement.epoch, partial(store.delete_chunks, dataset_id, batch))
 
 
@@ -42,7 +42,7 @@ async def _copy_to_owners(
     store: ChunkStore,
     placement: Placement,
     http: HttpClient,
-    limiter: RateLimiter,
+    traffic: CopyTraffic,
     dataset_id: str,
     references: list[ChunkReference],
 ) -> None:
@@ -53,7 +53,7 @@ async def _copy_to_owners(
         owner = ChunkClient(http, member.address)
         missing = await owner.confirm_chunks(dataset_id, owned, placement.epoch, verifies=True)
         for batch in split_into_batches(missing):
-            await limiter.acquire_bytes(sum(reference.size for reference in batch))
+            await traffic.acquire_bytes(sum(reference.size for reference in batch))
             chunks = [await asyncio.to_thread(store.read_chunk, dataset_id, item.digest) for item in batch]
             if None in chunks:
                 raise UnavailableError("a surplus chunk was deleted or quarantined after it was listed")

@@ -1,8 +1,10 @@
 """Keeps a storage node's groups complete. journal/repair.md has the safety argument."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from pinch.common.errors import NotFoundError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient
@@ -10,15 +12,14 @@ from pinch.common.transport.server import convert_disk_error
 from pinch.common.transport.status import StaleEpochError
 from pinch.common.transport.tasks import (
     FailureLog,
-    RateLimiter,
     capture_error,
     gather_all,
     list_task_failures,
     run_for_each,
 )
 from pinch.model.chunk_request import RangeRequest
-from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
-from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.messages import Heartbeat, Inventory, InventoryRequest, sum_repairs
+from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
 from pinch.model.placement import get_group_index
 from pinch.server.node.disk import is_disk_full
 from pinch.server.node.settings import NodeSettings
@@ -27,7 +28,8 @@ from pinch.server.storage.client import ChunkClient
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.handoff import hand_off_surplus_chunks
 from pinch.server.storage.peer_router import PeerRouter, RoutedChunkClient
-from pinch.server.storage.replication import pull_missing_chunks, select_single_copies
+from pinch.server.storage.repair_traffic import CopyTraffic, RepairThrottle
+from pinch.server.storage.replication import pull_missing_chunks, select_exposed_chunks
 from pinch.server.storage.space import get_disk_space
 
 GROUP_CONCURRENCY = 4
@@ -37,7 +39,7 @@ RETRY_SECONDS = 0.5
 def is_union_complete(is_intact: bool, inventories: list[Inventory], silent_holder_count: int) -> bool:
     """Decide whether this node's chunks and `inventories` include every committed chunk that survives.
 
-    Each committed chunk was acknowledged by two of the group's holders.
+    Each committed chunk was acknowledged by at least two of the group's holders.
     """
     damaged_count = (not is_intact) + sum(not inventory.is_intact for inventory in inventories)
     return (
@@ -50,14 +52,28 @@ def is_union_complete(is_intact: bool, inventories: list[Inventory], silent_hold
 def is_rebalancing(placement: Placement, group_index: int, member_index: int) -> bool:
     """Return whether this holder is a source or a new owner in a move between nodes that are all live.
 
-    The group has two copies without that owner's, so its pull can wait.
+    The group has all its copies without that owner's, so its pull can wait.
     """
     group = placement.groups[group_index]
     if not group.sources or not all(placement.members[holder].is_live for holder in group.holders):
         return False
     if (owner_epoch := group.owners.get(member_index)) is None:
         return True
-    return len(group.sources) + sum(epoch < owner_epoch for epoch in group.owners.values()) >= REPLICA_COUNT
+    return (
+        len(group.sources) + sum(epoch < owner_epoch for epoch in group.owners.values())
+        >= placement.copy_count
+    )
+
+
+def count_earlier_holders(placement: Placement, group_index: int, member_index: int) -> int:
+    """Count the other live holders that had the group before its move. The fewer, the more exposed it is."""
+    group = placement.groups[group_index]
+    return sum(
+        holder != member_index
+        and placement.members[holder].is_live
+        and not 0 < group.move_epoch <= group.owners.get(holder, 0)
+        for holder in group.holders
+    )
 
 
 def makes_third_copies(placement: Placement, group_index: int, member_index: int) -> bool:
@@ -74,6 +90,7 @@ class _Queue:
 
     is_rebalancing: bool
     failures: FailureLog
+    traffic: CopyTraffic
     has_work: asyncio.Event = field(default_factory=asyncio.Event)
     current_pass: asyncio.Task[None] | None = None
     error: str = ""
@@ -89,16 +106,21 @@ class Reconciler:
         fence: EpochFence,
         http: HttpClient,
         replica_addresses: Sequence[str] = (),
+        get_request_count: Callable[[], int] = lambda: 0,
     ) -> None:
         self._reconciled_groups: dict[int, int] = {}
         self._damaged_groups: set[int] = set()
-        self._queues = _Queue(False, FailureLog("reconciliation")), _Queue(True, FailureLog("rebalancing"))
+        throttle = RepairThrottle(get_request_count, settings.tuning.repair_bytes_per_second)
+        repairs = _Queue(False, FailureLog("reconciliation"), CopyTraffic(throttle))
+        self._queues = (
+            repairs,
+            _Queue(True, FailureLog("rebalancing"), CopyTraffic(throttle, repairs.traffic)),
+        )
         self._settings = settings
         self._store = store
         self._fence = fence
         self._http = http
         self._router = PeerRouter(http, replica_addresses)
-        self._limiter = RateLimiter(settings.tuning.repair_bytes_per_second)
         self._held_groups: set[int] = set()
         self._owned_groups: dict[int, int] = {}  # Group index -> this node's value in `Group.owners`.
         self._pending_groups: set[int] = set()
@@ -138,6 +160,7 @@ class Reconciler:
             disk_space=get_disk_space(self._store.disk),
             disk_bytes=usage.used + usage.free,
             capacity_bytes=self._settings.tuning.capacity_bytes,
+            repair=sum_repairs([queue.traffic.create_status() for queue in self._queues]),
         )
 
     def create_missing_error(self, request: RangeRequest) -> PinchError:
@@ -265,11 +288,12 @@ class Reconciler:
         errors: list[PinchError] = []
 
         async def try_group(index: int) -> None:
+            queue.traffic.started_group_count += 1
             try:
                 if not queue.is_rebalancing and index in self._rebalancing_groups:
-                    await self._copy_single_chunks(index)
+                    await self._copy_exposed_chunks(index, queue.traffic)
                 else:
-                    await self._reconcile_group(index)
+                    await self._reconcile_group(index, queue.traffic)
             except PinchError as error:
                 errors.append(error)
             except OSError as error:
@@ -279,14 +303,19 @@ class Reconciler:
         member_index = placement.member_indexes.get(self._settings.name, -1)
         indexes = sorted(  # Third copies come last, since the space may not suffice for them.
             self._select_groups(queue),
-            key=lambda index: (makes_third_copies(placement, index, member_index), index),
+            key=lambda index: (
+                makes_third_copies(placement, index, member_index),
+                count_earlier_holders(placement, index, member_index),
+                index,
+            ),
         )
+        queue.traffic.start_pass(len(indexes))
         await run_for_each(try_group, indexes, GROUP_CONCURRENCY)
         if queue.is_rebalancing and self._has_surplus:
             epoch = self._fence.placement.epoch
             try:
                 await hand_off_surplus_chunks(
-                    self._store, self._fence, self._http, self._held_groups, self._limiter
+                    self._store, self._fence, self._http, self._held_groups, queue.traffic
                 )
                 self._has_surplus = self._fence.placement.epoch != epoch
             except PinchError as error:
@@ -297,8 +326,8 @@ class Reconciler:
         queue.failures.record_outcome(failure)
         queue.error = str(failure or "")
 
-    async def _copy_single_chunks(self, index: int) -> None:
-        """Pull what only one other holder, machine or domain has. What this node had lost is then on two."""
+    async def _copy_exposed_chunks(self, index: int, traffic: CopyTraffic) -> None:
+        """Pull what lacks a copy without this node's. What it had lost is then on at least two holders."""
         placement, damage_count = self._fence.placement, self._damage_count
         members = [placement.members[holder] for holder in placement.groups[index].holders]
         own_member = placement.members[placement.member_indexes[self._settings.name]]
@@ -309,11 +338,12 @@ class Reconciler:
         }
         selection = InventoryRequest(index, len(placement.groups))
         inventories = await gather_all(peer.list_chunks(selection, placement.epoch) for peer in peers)
-        single_copies = await asyncio.to_thread(
-            select_single_copies, dict(zip(peers, inventories, strict=True)), peers, own_member
+        copy_count = MIN_COPY_COUNT if own_member.is_full else placement.copy_count
+        exposed_chunks = await asyncio.to_thread(
+            select_exposed_chunks, dict(zip(peers, inventories, strict=True)), peers, own_member, copy_count
         )
         try:
-            await pull_missing_chunks(self._store, single_copies, self._limiter)
+            await pull_missing_chunks(self._store, exposed_chunks, traffic)
         except OSError as error:
             if is_disk_full(error):  # Once a peer has made the second copy, this node needs none.
                 first_digest = (-(-(index << 32) // len(placement.groups))).to_bytes(4)
@@ -329,7 +359,7 @@ class Reconciler:
             self._damaged_groups.discard(index)
             self._suspect_groups.discard(index)
 
-    async def _reconcile_group(self, index: int) -> None:
+    async def _reconcile_group(self, index: int, traffic: CopyTraffic) -> None:
         placement = self._fence.placement
         if (owner_epoch := self._owned_groups.get(index)) is None:
             return
@@ -340,13 +370,15 @@ class Reconciler:
             RoutedChunkClient(self._http, self._router, member) for member in members if member.is_live
         ]
         selection = InventoryRequest(index, len(placement.groups))
+        digests = await asyncio.to_thread(self._store.compute_group_digests, selection)
+        selection = replace(selection, known_digests=digests)
         results = await gather_all(
             capture_error(peer.list_chunks(selection, placement.epoch)) for peer in peers
         )
         inventories = {
             peer: result for peer, result in zip(peers, results, strict=True) if isinstance(result, Inventory)
         }
-        await pull_missing_chunks(self._store, inventories, self._limiter)
+        await pull_missing_chunks(self._store, inventories, traffic)
         if self._owned_groups.get(index) != owner_epoch or self._damage_count != damage_count:
             return
         if index not in self._reconciled_groups and not is_union_complete(

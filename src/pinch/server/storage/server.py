@@ -66,12 +66,15 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         node_count = len(checkpoints.get_checkpoint().placement.members)
         return random.uniform(0.5, 1.5) * node_count * BACKOFF_SECONDS_PER_NODE
 
+    def get_request_count() -> int:
+        return reader.statistics.request_count
+
     async with connect_cluster(settings.create_client_config()) as cluster:
         # All nodes ask at once after a change, so they spread over the replicas.
         addresses = random.sample(cluster.addresses, len(cluster.addresses))
         metadata = MetadataClient(cluster.http, addresses, draw_backoff_seconds)
         fence = EpochFence(PlacementFollower(metadata).fetch_placement)
-        reconciler = Reconciler(settings, store, fence, metadata.http, addresses)
+        reconciler = Reconciler(settings, store, fence, metadata.http, addresses, get_request_count)
         cache_descriptor = create_memory_file("pinch-cache")
         disk.resources.callback(os.close, cache_descriptor)
         cache = RemoteCache(

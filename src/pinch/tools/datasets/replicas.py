@@ -12,7 +12,7 @@ from pinch.common.transport.failover import ConnectionFailedError
 from pinch.common.transport.tasks import capture_error, run_for_each
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import MAX_VERIFICATION_BYTES, VerificationResult
-from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.ownership import Member, Placement
 from pinch.model.topology import count_machines
 from pinch.server.storage.client import ChunkClient, fetch_placement, split_into_batches
 from pinch.tools.datasets.fetcher import ChunkFetcher
@@ -61,13 +61,13 @@ async def verify_replicas(
                 size += piece.size
         for page in tree.loaded_pages:
             chunks.add_chunk(page.digest, page.size)
+        placement = await fetch_placement(metadata)
         verification = _Verification(
             tree.fetcher,
             chunks,
             record_problem,
-            lambda done_bytes: report_progress("verifying", done_bytes, REPLICA_COUNT * size),
+            lambda done_bytes: report_progress("verifying", done_bytes, placement.copy_count * size),
         )
-        placement = await fetch_placement(metadata)
         await verification.verify_storage_nodes(metadata, placement, tree.loaded_pages)
         await metadata.refresh_addresses()
         await verification.verify_metadata_replicas(metadata.addresses, tree.loaded_pages)
@@ -101,9 +101,9 @@ def _describe_holders(placement: Placement, reference: ChunkReference) -> dict[s
     return {placement.members[index].name: group.owners.get(index) for index in group.holders}
 
 
-def _are_independent(members: list[Member], spans_machines: bool) -> bool:
-    """Return whether two of `members` may hold a chunk's replicas. spans_machines describes the cluster."""
-    return any(
+def _are_independent(members: Iterable[Member], spans_machines: bool) -> bool:
+    """Return whether `members` may hold a chunk's replicas. spans_machines describes the cluster."""
+    return all(
         first.failure_domain != second.failure_domain
         and not (spans_machines and first.machine_id and first.machine_id == second.machine_id)
         for first, second in itertools.combinations(members, 2)
@@ -153,11 +153,12 @@ class _Verification:
         spans_machines = count_machines(placement.members) > 1
 
         def is_awaiting_migration(reference: ChunkReference) -> bool:
-            """An owner may lack a chunk of which the other holders have 2 valid replicas."""
+            """An owner may lack a chunk of which the other holders have enough valid replicas."""
             holders = set(placement.get_group(reference.digest).holders).difference(failed_indexes[reference])
             members = (placement.members[index] for index in holders)
             checked = [item for item in members if item.is_live and item.name not in self.unchecked_nodes]
-            return _are_independent(checked, spans_machines)
+            subsets = itertools.combinations(checked, placement.copy_count)
+            return any(_are_independent(subset, spans_machines) for subset in subsets)
 
         async def verify_member(work: tuple[int, Iterable[ChunkReference]]) -> None:
             member = placement.members[work[0]]
@@ -186,8 +187,9 @@ class _Verification:
         # During a migration, a former owner may have a chunk that an owner lacks.
         suspects: dict[int, list[ChunkReference]] = {}
         for reference, indexes in failed_indexes.items():
-            for index in placement.get_group(reference.digest).sources:
-                if placement.members[index].is_live or len(indexes) == REPLICA_COUNT:
+            group = placement.get_group(reference.digest)
+            for index in group.sources:
+                if placement.members[index].is_live or len(indexes) == len(group.owners):
                     suspects.setdefault(index, []).append(reference)
         await run_for_each(verify_member, suspects.items(), NODE_CONCURRENCY)
         problems = [item for item in problems if item[0] == "damaged" or not is_awaiting_migration(item[2])]

@@ -9,7 +9,7 @@ from pinch.common.config import load_client_config
 from pinch.common.errors import AuthorizationError, PinchError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.tasks import run_for_each
-from pinch.model.placement import OWNER_PAIR, ClusterMap
+from pinch.model.placement import OWNER_FORMATS, ClusterMap
 from pinch.tools.cluster.administration import call_cluster, fetch_datasets
 from pinch.tools.doctor.finding import Finding
 from pinch.worker.fetch.scaling import read_fixed_count
@@ -78,7 +78,7 @@ async def iterate_findings(
             cluster_map.nodes[node_index].address not in errors
             for node_index in cluster_map.overrides.get(index) or owners
         )
-        for index, owners in enumerate(OWNER_PAIR.iter_unpack(cluster_map.owners))
+        for index, owners in enumerate(OWNER_FORMATS[cluster_map.copy_count].iter_unpack(cluster_map.owners))
     )
     yield describe_probes("Storage nodes", len(cluster_map.nodes), errors, is_readable)
 

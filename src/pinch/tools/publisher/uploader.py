@@ -1,4 +1,4 @@
-"""Stores chunks on both of their owners, and follows the placement as nodes fail, fill or lag."""
+"""Stores chunks on all of their owners, and follows the placement as nodes fail, fill or lag."""
 
 import asyncio
 import contextlib
@@ -92,7 +92,7 @@ class Uploader:
     async def confirm_chunks(
         self, buckets: Buckets, confirmations: set[Confirmation], upload_epoch: int
     ) -> tuple[int, set[ChunkReference]]:
-        """Return an epoch, and the chunks that are not durable on both of their owners in that epoch.
+        """Return an epoch, and the chunks that are not durable on all of their owners in that epoch.
 
         The uploads began in upload_epoch. They verified the copies of the nodes that have been owners since.
         """
@@ -141,7 +141,7 @@ class Uploader:
     async def _apply_to_owners(
         self, buckets: Buckets, operation: NodeOperation, done: set[Confirmation]
     ) -> int:
-        """Return an epoch in which `done` covers both owners of every bucket."""
+        """Return an epoch in which `done` covers all owners of every bucket."""
         progress = _Progress()
         reporter = asyncio.create_task(self._report_stragglers(progress))
         try:
