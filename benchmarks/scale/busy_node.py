@@ -14,9 +14,9 @@ from pathlib import Path
 import click
 import psutil
 
-from benchmarks.cgroup import find_parent_cgroup
 from benchmarks.cluster.fixtures import create_cluster, create_source
 from benchmarks.cluster.serve import Server, evict_files
+from benchmarks.emulated_disk import create_disk
 from benchmarks.scale.samples import format_distribution
 from pinch.common.transport.connection import Connection, DiscardedResponse
 from pinch.common.transport.tls import create_client_context
@@ -29,14 +29,24 @@ SCAN_BLOCKS = 16
 SCAN_DEPTH = 4
 SCAN_PROCESS_COUNT = 2
 DEMAND_INTERVAL_SECONDS = 0.005
+HEAD_START_SECONDS = 3  # Of the scans.
 EVICTION_INTERVAL_SECONDS = 0.5
-# The small job: whether it makes demand reads, and whether it prefetches on the same connection.
-JOBS = {"demand": (True, False), "demand behind its prefetch": (True, True), "prefetch": (False, True)}
+# The concurrent streams of one connection, each as (block_count, is_prefetch).
+DEMAND, PREFETCH_SCAN = [(1, False)], [(SCAN_BLOCKS, True)] * SCAN_DEPTH
+DEMAND_SCAN = [(SCAN_BLOCKS, False)] * SCAN_DEPTH
+# The small job's streams, and those of each of the other user's connections.
+JOBS = {
+    "demand": (DEMAND, PREFETCH_SCAN),
+    "demand behind its prefetch": (DEMAND + PREFETCH_SCAN, PREFETCH_SCAN),
+    "prefetch": (PREFETCH_SCAN, PREFETCH_SCAN),
+    "demand, against demand,": (DEMAND, DEMAND_SCAN),
+    "prefetch, against demand,": (PREFETCH_SCAN, DEMAND_SCAN),
+}
 
 
-def run_client(server, token, connection_count, has_demand, has_prefetch, seconds):
-    """Return the seconds of each demand read of one block, and the bytes that were prefetched."""
-    durations, prefetch_durations = [], []
+def run_client(server, token, connection_count, streams, seconds, head_start_seconds=0):
+    """Return the seconds of each read of one block, and the bytes of the larger reads."""
+    durations, scan_durations = [], []
 
     async def read_until(deadline, connection, block_count, is_prefetch):
         while (start_time := time.monotonic()) < deadline:
@@ -49,15 +59,17 @@ def run_client(server, token, connection_count, has_demand, has_prefetch, second
             connection.send("GET", request.format_target(), token, None, response)
             status, _ = await response.future
             assert status == 200, status
-            if not is_prefetch:
+            if block_count == 1:
                 durations.append(time.monotonic() - start_time)
                 await asyncio.sleep(DEMAND_INTERVAL_SECONDS)
-            elif time.monotonic() < deadline:
-                prefetch_durations.append(time.monotonic() - start_time)
+            elif deadline - seconds < time.monotonic() < deadline:
+                scan_durations.append(time.monotonic() - start_time)
 
     async def run_connections():
-        context, deadline = create_client_context(server.config.ca_certificate), time.monotonic() + seconds
-        streams = [(SCAN_BLOCKS, True)] * SCAN_DEPTH * has_prefetch + [(1, False)] * has_demand
+        context, deadline = (
+            create_client_context(server.config.ca_certificate),
+            time.monotonic() + head_start_seconds + seconds,
+        )
         connections = [Connection(server.address, context) for _ in range(connection_count)]
         for connection in connections:
             await connection.wait_until_settled()
@@ -68,32 +80,25 @@ def run_client(server, token, connection_count, has_demand, has_prefetch, second
             connection.close("finished")
 
     asyncio.run(run_connections())
-    return durations, len(prefetch_durations) * SCAN_BLOCKS * BLOCK_BYTES
+    return durations, len(scan_durations) * SCAN_BLOCKS * BLOCK_BYTES
 
 
 @contextlib.contextmanager
-def throttle_disk(server, bytes_per_second):
-    """Limit the node's reads with a blkio cgroup (v1), and keep its chunks out of the page cache."""
-    membership = Path(f"/proc/{server.process_id}/cgroup").read_text()
-    parent, _ = find_parent_cgroup(membership, Path("/sys/fs/cgroup"), "blkio")
-    (cgroup := parent / f"pinch-benchmark-{server.process_id}").mkdir()
-    device, has_ended = server.chunk_paths[0].stat().st_dev, threading.Event()
+def evict_chunks(server):
+    """Keep the node's chunks out of the page cache."""
+    has_ended = threading.Event()
 
     def evict_until_end():
         while not has_ended.wait(EVICTION_INTERVAL_SECONDS):
             evict_files(server.chunk_paths)
 
+    thread = threading.Thread(target=evict_until_end)
+    thread.start()
     try:
-        limit = f"{os.major(device)}:{os.minor(device)} {bytes_per_second}"
-        (cgroup / "blkio.throttle.read_bps_device").write_text(limit)
-        (cgroup / "cgroup.procs").write_text(str(server.process_id))
-        evict_files(server.chunk_paths)
-        threading.Thread(target=evict_until_end).start()
         yield
     finally:
         has_ended.set()
-        (parent / "cgroup.procs").write_text(str(server.process_id))
-        cgroup.rmdir()
+        thread.join()
 
 
 def measure_job(server, tokens, job, scan_count, seconds):
@@ -102,11 +107,20 @@ def measure_job(server, tokens, job, scan_count, seconds):
     with ProcessPoolExecutor(SCAN_PROCESS_COUNT + 1) as executor:
         scans = [
             executor.submit(
-                run_client, server, tokens[0], scan_count // SCAN_PROCESS_COUNT, False, True, seconds
+                run_client,
+                server,
+                tokens[0],
+                scan_count // SCAN_PROCESS_COUNT,
+                JOBS[job][1],
+                seconds,
+                HEAD_START_SECONDS,
             )
             for _ in range(SCAN_PROCESS_COUNT)
         ]
-        durations, own_bytes = executor.submit(run_client, server, tokens[1], 1, *JOBS[job], seconds).result()
+        time.sleep(HEAD_START_SECONDS if scan_count else 0)
+        durations, own_bytes = executor.submit(
+            run_client, server, tokens[1], 1, JOBS[job][0], seconds
+        ).result()
         scan_bytes = sum(scan.result()[1] for scan in scans)
     total_bytes = scan_bytes + own_bytes + len(durations) * BLOCK_BYTES
     return (
@@ -122,13 +136,29 @@ def measure_job(server, tokens, job, scan_count, seconds):
 @click.option("--host", help="A name or non-loopback address of this machine turns TLS on.")
 @click.option("--compare", multiple=True, help="The Python interpreter of another build of Pinch.")
 @click.option("--scans", "scan_count", default=32, show_default=True, help="The other user's connections.")
-@click.option("--disk-rate", "disk_bytes_per_second", type=int, help="Bytes a second. Needs root.")
+@click.option("--disk-rate", "disk_bytes_per_second", type=int, help="Emulates a disk. Needs root.")
+@click.option("--seek-seconds", default=0.0, show_default=True, help="Of the emulated disk.")
 @click.option("--chunks", "chunk_count", default=128, show_default=True)
 @click.option("--seconds", default=4.0, show_default=True)
 @click.option("--repeats", "repeat_count", default=3, show_default=True)
-def main(directory, host, compare, scan_count, disk_bytes_per_second, chunk_count, seconds, repeat_count):
+def main(
+    directory,
+    host,
+    compare,
+    scan_count,
+    disk_bytes_per_second,
+    seek_seconds,
+    chunk_count,
+    seconds,
+    repeat_count,
+):
     with contextlib.ExitStack() as stack, create_source(directory, chunk_count, CHUNK_BYTES) as source:
         builds = []
+        if disk_bytes_per_second:
+            size_bytes = (1 << 30) + 3 * (len(compare) + 1) * chunk_count * CHUNK_BYTES
+            directory = stack.enter_context(
+                create_disk(directory, size_bytes, disk_bytes_per_second, seek_seconds)
+            )
         for python in (*compare, sys.executable):
             cluster, config, cluster_directory = stack.enter_context(
                 create_cluster(directory, 2, host, python=python)
@@ -148,7 +178,7 @@ def main(directory, host, compare, scan_count, disk_bytes_per_second, chunk_coun
             ]
             builds.append((python, server, tokens))
             if disk_bytes_per_second:
-                stack.enter_context(throttle_disk(server, disk_bytes_per_second))
+                stack.enter_context(evict_chunks(server))
         for job, count in [("demand", 0), *((job, scan_count) for job in JOBS)]:
             for python, server, tokens in builds * repeat_count:
                 print(f"{measure_job(server, tokens, job, count, seconds)}: {python}", flush=True)

@@ -1,16 +1,14 @@
 """The order in which a node serves demand, prefetch and users."""
 
 import asyncio
-import threading
 from functools import partial
 from unittest.mock import Mock
 
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
-from pinch.server.storage import priority
 from pinch.server.storage.block_store import BlockStore
-from pinch.server.storage.priority import DiskScheduler, WriteScheduler
+from pinch.server.storage.priority import WriteScheduler
 from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.request_queue import QueuedRequest
 from tests.support.waiting import TIMEOUT_SECONDS
@@ -43,29 +41,6 @@ async def test_users_get_equal_shares_however_many_connections_they_have():
     for is_prefetch in False, True:
         order = await run_writes([("a", is_prefetch)] * 8 + [("b", is_prefetch)], 100)
         assert order.count(("b", is_prefetch)) == 50
-
-
-async def test_slow_demand_read_limits_prefetch_until_the_contention_ends():
-    clock, may_finish = [0.0], threading.Event()
-    scheduler = DiskScheduler(lambda: clock[0])
-    await scheduler.submit_read(lambda: None, "a", False)
-    assert not scheduler.is_contended
-    slow_read = scheduler.submit_read(lambda: None, "a", False)
-    clock[0] += 2 * priority.SLOW_DEMAND_SECONDS
-    await slow_read
-
-    order = []
-    blocked = scheduler.submit_read(partial(may_finish.wait, TIMEOUT_SECONDS), "a", True)
-    names = ["a1", "a2", "a3", "b1"]
-    reads = {name: scheduler.submit_read(partial(order.append, name), name[0], True) for name in names}
-    await scheduler.submit_read(partial(order.append, "demand"), "c", False)
-    scheduler.promote_read(reads["a3"])
-    await reads["a3"]
-    may_finish.set()
-    await asyncio.gather(blocked, *reads.values())
-    assert order == ["demand", "a3", "a1", "b1", "a2"]
-    clock[0] += priority.CONTENTION_SECONDS
-    assert not scheduler.is_contended
 
 
 async def test_demand_does_not_wait_for_the_fill_of_a_prefetch(tmp_path):

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import mmap
 import os
 from pathlib import Path
 
@@ -14,8 +15,14 @@ _RESOLVE_CACHED = 0x20
 _OPEN_HOW = (ctypes.c_uint64 * 3)(os.O_RDONLY | os.O_CLOEXEC | os.O_NONBLOCK, 0, _RESOLVE_CACHED)
 # Their `open` waits for a server, even for a cached name.
 _SERVED_FILESYSTEM_TYPES = ("fuse", "nfs", "cifs", "smb", "ceph", "9p", "virtiofs", "lustre")
+ACCESS_BYTES = 128 << 10  # What a throttled read has in the disk's queue.
 
-_syscall = ctypes.CDLL(None).syscall
+_libc = ctypes.CDLL(None)
+_libc.mmap.restype = ctypes.c_void_p
+_libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64)
+_libc.mincore.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
+_libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
+_syscall = _libc.syscall
 _syscall.argtypes = (ctypes.c_long, ctypes.c_long, ctypes.c_char_p, ctypes.c_void_p, ctypes.c_size_t)
 
 
@@ -50,6 +57,21 @@ class CachedIO:
         """Submitting disk reads can block, so it is left to the thread."""
 
 
+class ResidentIO(CachedIO):
+    """Submits nothing to the disk, which even a read that fails with RWF_NOWAIT does."""
+
+    def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
+        length = len(buffer) + offset % mmap.PAGESIZE
+        start = offset - offset % mmap.PAGESIZE
+        residency = ctypes.create_string_buffer(-(-length // mmap.PAGESIZE))  # Zeros after any failure.
+        address = _libc.mmap(None, length, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, start)
+        _libc.mincore(address, length, residency)
+        _libc.munmap(address, length)
+        if 0 in residency.raw:
+            raise BlockingIOError
+        super().read_into(descriptor, buffer, offset)
+
+
 class BlockingIO:
     """The same operations, for a thread."""
 
@@ -71,6 +93,10 @@ class ThrottledIO(BlockingIO):
         descriptor = super().open_file(path)
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
         return descriptor
+
+    def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
+        for start in range(0, len(buffer), ACCESS_BYTES):
+            super().read_into(descriptor, buffer[start : start + ACCESS_BYTES], offset + start)
 
     def read_ahead(self, descriptor: int, offset: int, length: int) -> None:
         pass

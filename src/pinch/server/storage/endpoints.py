@@ -76,7 +76,7 @@ class ChunkEndpoints:
             get_integer_parameter(request, "epoch"),
             bool(get_integer_parameter(request, "prefetch", 0)),
         )
-        self._reader.admit_request(request.headers["Authorization"], range_request)
+        user = self._reader.admit_request(request.headers["Authorization"], range_request)
         self._reader.admit_response(range_request)
 
         def read_body() -> bytearray:
@@ -86,7 +86,7 @@ class ChunkEndpoints:
         self._reader.active_response_count += 1
         try:
             try:
-                response = web.Response(body=await self._reader.run_in_thread(range_request, read_body))
+                response = web.Response(body=await self._reader.run_in_thread(range_request, read_body, user))
             except OSError as error:
                 raise self._reader.convert_error(range_request, error) from None
             await response.prepare(request)

@@ -1,23 +1,11 @@
-"""Serves demand before prefetch, and users in turn, on a node's event loop and at its disk.
-
-journal/demand-priority.md has the measurements.
-"""
+"""Serves demand before prefetch, and users in turn, on a node's event loop (journal/demand-priority.md)."""
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
 DEMAND_BYTES_PER_PREFETCH_BYTE = 7  # Prefetch gets at least an eighth of the bytes.
-READ_THREAD_COUNT = 32
-MAX_PREFETCH_CALL_COUNT = 24
-# After a demand read has waited longer than one disk access, prefetch keeps the disk's own queue short.
-SLOW_DEMAND_SECONDS = 0.02
-CONTENTION_SECONDS = 2
-CONTENDED_PREFETCH_CALL_COUNT = 1
 
 T = TypeVar("T")
 
@@ -76,65 +64,3 @@ class WriteScheduler:
         finally:
             self._is_scheduled = False
             self._schedule_writes()
-
-
-class DiskScheduler:
-    """Runs blocking reads in threads. A demand read starts at once, and prefetch waits for a free call."""
-
-    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
-        # Separate from the default executor, so that reads never queue behind fsync.
-        self.executor = ThreadPoolExecutor(READ_THREAD_COUNT, "read")
-        self._get_time = get_time
-        self._waiting_futures: FairQueue[asyncio.Future[Any]] = FairQueue()
-        self._waiting_functions: dict[asyncio.Future[Any], Callable[[], Any]] = {}
-        self._prefetch_call_count = 0
-        self._contended_until = 0.0
-
-    @property
-    def is_contended(self) -> bool:
-        return self._get_time() < self._contended_until
-
-    @property
-    def has_free_call(self) -> bool:
-        limit = CONTENDED_PREFETCH_CALL_COUNT if self.is_contended else MAX_PREFETCH_CALL_COUNT
-        return self._prefetch_call_count < limit
-
-    def submit_read(self, function: Callable[[], T], user: str, is_prefetch: bool) -> "asyncio.Future[T]":
-        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        if is_prefetch:
-            self._waiting_functions[future] = function
-            self._waiting_futures.add_item(user, future)
-            self._start_prefetch_calls()
-        else:
-            self._start_call(future, function, False)
-        return future
-
-    def promote_read(self, future: "asyncio.Future[Any]") -> None:
-        """A demand read is behind this one on its connection."""
-        if function := self._waiting_functions.pop(future, None):
-            self._start_call(future, function, False)
-
-    def _start_prefetch_calls(self) -> None:
-        while self._waiting_futures and self.has_free_call:
-            future = self._waiting_futures.pop_item()
-            if function := self._waiting_functions.pop(future, None):
-                self._start_call(future, function, True)
-
-    def _start_call(self, future: "asyncio.Future[T]", function: Callable[[], T], is_prefetch: bool) -> None:
-        self._prefetch_call_count += is_prefetch
-        call = future.get_loop().run_in_executor(self.executor, function)
-        call.add_done_callback(partial(self._finish_call, future, is_prefetch, self._get_time()))
-
-    def _finish_call(
-        self, future: "asyncio.Future[T]", is_prefetch: bool, start_time: float, call: "asyncio.Future[T]"
-    ) -> None:
-        self._prefetch_call_count -= is_prefetch
-        if not is_prefetch and (now := self._get_time()) - start_time > SLOW_DEMAND_SECONDS:
-            self._contended_until = now + CONTENTION_SECONDS
-        error = call.exception()
-        if not future.cancelled():
-            if error is None:
-                future.set_result(call.result())
-            else:
-                future.set_exception(error)
-        self._start_prefetch_calls()

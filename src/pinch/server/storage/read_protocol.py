@@ -18,11 +18,13 @@ from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
 from pinch.model.chunk_request import REDIRECT_STATUS, RangeRequest
 from pinch.model.chunk_serving import format_response_head
+from pinch.model.digest import BLOCK_BYTES
 from pinch.server.storage.reader import BlockRange, ChunkReader, FileIO
 from pinch.server.storage.request_queue import QueuedRequest, RequestQueue, Response
 
 MAX_QUEUED_REQUEST_BYTES = 256 << 10
 WRITE_BYTES = 256 << 10
+THROTTLED_READ_BYTES = 1 << 20  # In one call, so that a hard disk seeks once for a request.
 MESSAGE_COST_BYTES = 32 << 10  # The share of WRITE_BYTES that a response without blocks uses.
 # More in the kernel would hide a congested link from load shedding, and let greedy clients fill its queue.
 MAX_UNSENT_BYTES = 512 << 10
@@ -90,7 +92,7 @@ class ReadProtocol(asyncio.Protocol):
             is_prefetch = entry.request.is_prefetch and not queue.demand_entries
             if entry.pending is not None and not entry.pending.done():
                 if not is_prefetch:
-                    reader.disk_scheduler.promote_read(entry.pending)
+                    reader.disk_scheduler.promote_read(entry.pending, self._user)
                 self._prepare_queued_requests()
                 break
             if max_bytes <= 0 or (is_prefetch and not may_prefetch):
@@ -139,13 +141,20 @@ class ReadProtocol(asyncio.Protocol):
             self._wait_for_result(entry, cache.start_response(entry))
             return MESSAGE_COST_BYTES
         read_data = partial(self._read_data, request, self._range, self._queue.count_skipped(entry))
-        # Even an attempt that does not block submits reads to the disk.
-        is_throttled = is_prefetch and reader.disk_scheduler.is_contended
-        if not is_throttled:
-            with contextlib.suppress(BlockingIOError):
-                return self._send_data(entry, *read_data(reader.cached_io))
-        read_file = partial(read_data, reader.throttled_io if is_throttled else reader.blocking_io)
-        self._wait_for_result(entry, reader.run_in_thread(request, read_file, self._user, is_prefetch))
+        is_throttled = reader.disk_scheduler.is_throttled(self._user, is_prefetch)
+        with contextlib.suppress(BlockingIOError):
+            io = reader.resident_io if is_throttled else reader.cached_io
+            return self._send_data(entry, *read_data(io, WRITE_BYTES))
+        byte_count = min(
+            self._range.remaining_bytes if self._range else max(request.block_count, 1) * BLOCK_BYTES,
+            THROTTLED_READ_BYTES if is_throttled else WRITE_BYTES,
+        )
+        read_file = partial(
+            read_data, reader.throttled_io if is_throttled else reader.blocking_io, byte_count
+        )
+        self._wait_for_result(
+            entry, reader.run_in_thread(request, read_file, self._user, is_prefetch, byte_count)
+        )
         return MESSAGE_COST_BYTES
 
     def _wait_for_result(self, entry: QueuedRequest, future: "asyncio.Future[Any]") -> None:
@@ -165,22 +174,27 @@ class ReadProtocol(asyncio.Protocol):
             with contextlib.suppress(PinchError):
                 if entry.pending is not None:
                     continue
-                reader.authorize_request(entry.authorization, request)
+                user = reader.authorize_request(entry.authorization, request)
                 if not (request.is_for_cache and cache is not None):
-                    reader.read_ahead(request)
+                    reader.read_ahead(request, user)
                 elif not cache.is_in_memory(request):
                     reader.admit_response(request, self._is_counted)
                     self._wait_for_result(entry, cache.start_response(entry))
 
     def _read_data(
-        self, request: RangeRequest, block_range: BlockRange | None, skip_count: int, io: FileIO
+        self,
+        request: RangeRequest,
+        block_range: BlockRange | None,
+        skip_count: int,
+        io: FileIO,
+        max_bytes: int,
     ) -> tuple[BlockRange, bytearray]:
         prefix = b""
         if block_range is None:
             block_range = self._reader.open_range(io, request)
             table = block_range.block_table
             prefix = self._format_head(200, len(table) + block_range.remaining_bytes, skip_count) + table
-        return block_range, block_range.read_data(io, prefix, WRITE_BYTES)
+        return block_range, block_range.read_data(io, prefix, max_bytes)
 
     def _format_head(self, status: int, length: int, skip_count: int) -> bytes:
         return format_response_head(status, length, skip_count, self._reader.load_meter.load_percent)

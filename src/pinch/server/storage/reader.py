@@ -18,11 +18,12 @@ from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.model.token_bucket import TokenBucket
 from pinch.server.node.disk import is_disk_fault
-from pinch.server.storage.cached_io import BlockingIO, CachedIO, ThrottledIO
+from pinch.server.storage.cached_io import ACCESS_BYTES, BlockingIO, CachedIO, ResidentIO, ThrottledIO
 from pinch.server.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
+from pinch.server.storage.disk_scheduler import DiskScheduler
 from pinch.server.storage.hot_chunks import HotChunks
 from pinch.server.storage.load import LoadMeter
-from pinch.server.storage.priority import DiskScheduler, WriteScheduler
+from pinch.server.storage.priority import WriteScheduler
 from pinch.server.storage.remote_cache import RemoteCache
 
 MAX_ACTIVE_RESPONSES = 1024
@@ -133,6 +134,7 @@ class ChunkReader:
         self.statistics = ReadStatistics()
         self._padding_blocks = TokenBucket(PADDING_BURST_BLOCKS, PADDING_BLOCKS_PER_SECOND)
         self.cached_io = CachedIO(store.data_directory)
+        self.resident_io = ResidentIO(store.data_directory)
         self.blocking_io = BlockingIO()
         self.throttled_io = ThrottledIO()
         self.load_meter = LoadMeter()
@@ -179,7 +181,7 @@ class ChunkReader:
             return PaddingRange(request)
         return BlockRange(io, self._store.get_path(request.dataset_id, request.digest_hex), request)
 
-    def read_ahead(self, request: RangeRequest) -> None:
+    def read_ahead(self, request: RangeRequest, user: str) -> None:
         """Bring a queued request's blocks into the page cache, unless that would delay a current request."""
 
         def open_range() -> None:
@@ -187,11 +189,16 @@ class ChunkReader:
                 self.open_range(self.blocking_io, request)
 
         scheduler = self.disk_scheduler
-        if scheduler.has_free_call and not (request.is_prefetch and scheduler.is_contended):
-            self.run_in_thread(request, open_range, is_prefetch=True)
+        if scheduler.has_free_call and not scheduler.is_throttled(user, request.is_prefetch):
+            self.run_in_thread(request, open_range, user, is_prefetch=True)
 
     def run_in_thread(
-        self, request: RangeRequest, function: Callable[[], T], user: str = "", is_prefetch: bool = False
+        self,
+        request: RangeRequest,
+        function: Callable[[], T],
+        user: str,
+        is_prefetch: bool = False,
+        byte_count: int = 1,
     ) -> "asyncio.Future[T]":
         def read_file() -> T:
             disk = self._store.disk
@@ -204,7 +211,7 @@ class ChunkReader:
                 disk.check_directories()
                 raise
 
-        return self.disk_scheduler.submit_read(read_file, user, is_prefetch)
+        return self.disk_scheduler.submit_read(read_file, user, is_prefetch, -(-byte_count // ACCESS_BYTES))
 
     def convert_error(self, request: RangeRequest, error: OSError) -> PinchError:
         if isinstance(error, FileNotFoundError):
