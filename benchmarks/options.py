@@ -17,6 +17,7 @@ from benchmarks.mix_definition import MixDefinition
 from benchmarks.real_worker.mix import REAL_WORKER_MIX
 from benchmarks.systems import LOCAL, MOUNT_PEERS, PEERS, PINCH_SYSTEMS
 from benchmarks.unseen.mix import UNSEEN_MIX
+from benchmarks.workflows.mix import WORKFLOW_MIX
 from benchmarks.workload import characterize_run
 
 DEFAULT_DIRECTORY = Path(__file__).parent.parent / "build" / "benchmark"
@@ -26,6 +27,7 @@ MIXES = {
     "day": MixDefinition(MIX, ALL_SYSTEMS, generate_dataset, characterize_run, DEFAULT_SEED),
     "idioms": IDIOM_MIX,
     "unseen": UNSEEN_MIX,
+    "workflows": WORKFLOW_MIX,
     "real": REAL_WORKER_MIX,
     "layout": LAYOUT_MIX,
     **LIBRARY_MIXES,

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from benchmarks.idioms.mix import write_dataset as write_idiom_dataset
 from benchmarks.mix import Kind
+from benchmarks.mix_definition import MixDefinition
 from benchmarks.path_mix import PathRun, define_path_mix
 
 ANALYSES_DIRECTORY = Path(__file__).with_name("analyses")
@@ -22,15 +23,17 @@ class UnseenRun(PathRun):
         return script_path
 
 
-def write_dataset(directory: Path, scale: float, seed: int) -> None:
-    write_idiom_dataset(directory, scale, seed)
-    subprocess.run(
-        [sys.executable, Path(__file__).with_name("generate.py"), directory, str(seed)], check=True
-    )
+def define_script_mix(run_type: type[UnseenRun]) -> MixDefinition:
+    """Run each script in run_type.source_directory. The generate.py beside it adds to the idioms' dataset."""
+    script_paths = sorted(run_type.source_directory.glob("[a-z]*.py"))
+    generator_path = run_type.source_directory.with_name("generate.py")
+
+    def write_dataset(directory: Path, scale: float, seed: int) -> None:
+        write_idiom_dataset(directory, scale, seed)
+        subprocess.run([sys.executable, generator_path, directory, str(seed)], check=True)
+
+    runs = tuple(run_type(path.stem, Kind.FIRST, "") for path in script_paths)
+    return define_path_mix(runs, write_dataset, default_seed=0)
 
 
-UNSEEN_MIX = define_path_mix(
-    tuple(UnseenRun(path.stem, Kind.FIRST, "") for path in sorted(ANALYSES_DIRECTORY.glob("[a-z]*.py"))),
-    write_dataset,
-    default_seed=0,
-)
+UNSEEN_MIX = define_script_mix(UnseenRun)
