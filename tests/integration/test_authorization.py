@@ -42,6 +42,7 @@ ENDPOINTS = {
         ("POST", "/v1/chunks/{dataset_id}/confirm", {"upload", "node"}),
         ("POST", "/v1/chunks/{dataset_id}/write", {"upload", "node"}),
         ("GET", "/v1/heartbeat?epoch=1", {"node"}),
+        ("GET", "/v1/speed-probe", {"node"}),
         ("GET", "/v1/checkpoint?epoch=1", set()),
         ("POST", "/v1/revocations", set()),
         ("GET", "/v1/revocations", {"node"}),

@@ -8,8 +8,9 @@ import subprocess
 from prometheus_client.parser import text_string_to_metric_families
 
 from pinch.cli._status import print_cluster_status
-from pinch.model.messages import ClusterStatus, NodeStatus
+from pinch.model.messages import ClusterStatus, NodeStatus, SlowNode
 from pinch.server.node.logs import JsonFormatter
+from pinch.server.storage.speed_probe import PROBE_BYTES, SPEED_PROBE_PATH
 from tests.support.wire import send_request
 
 
@@ -17,8 +18,9 @@ def scrape_node(cluster, address, token):
     status, body = send_request(cluster.config, address, "GET", "/metrics", token=token)
     assert status == 200
     subprocess.run(["promtool", "check", "metrics"], input=body, check=True)
-    families = text_string_to_metric_families(body.decode())
-    return {sample.name: sample.value for family in families for sample in family.samples}
+    families = list(text_string_to_metric_families(body.decode()))
+    samples = {sample.name: sample.value for family in families for sample in family.samples}
+    return {family.name: None for family in families if family.type == "gauge"} | samples  # Also empty ones.
 
 
 def test_configuration_lists_every_node_and_its_alerts_use_exported_metrics(cluster, tmp_path):
@@ -104,6 +106,40 @@ def test_alert_names_the_full_node(cluster, tmp_path):
     }
     (tmp_path / "test.yml").write_text(json.dumps({"rule_files": ["alerts.yml"], "tests": [case]}))
     subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
+
+
+def test_alert_and_status_name_the_slow_node(cluster, tmp_path, capsys):
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    case = {
+        "input_series": [
+            {"series": f'pinch_slow_probe_seconds{{storage_node="{name}"}}', "values": values}
+            for name, values in (("recovered", "1x5 stale"), ("slow", "1x20"))
+        ],
+        "promql_expr_test": [
+            {
+                "expr": 'count by (storage_node) (ALERTS{alertname="PinchSlowStorageNode", '
+                'alertstate="firing"})',
+                "eval_time": "18m",
+                "exp_samples": [{"labels": '{storage_node="slow"}', "value": 1}],
+            }
+        ],
+        "interval": "1m",
+    }
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": ["alerts.yml"], "tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
+    status = ClusterStatus(True, 7, 16, 0, 0, [], [], slow_nodes=[SlowNode("store-4", 0.84, 0.012)])
+    print_cluster_status(status, show_all=False)
+    assert "store-4 is slow: it took 840 ms to deliver 1 MiB" in capsys.readouterr().out
+
+
+def test_speed_probe_sends_zeros(cluster):
+    cluster.publish_files({"data": b"a" * 100_000})
+    for node in cluster.nodes:
+        if node.role == "storage":
+            assert send_request(cluster.config, node.address, "GET", SPEED_PROBE_PATH) == (
+                200,
+                bytes(PROBE_BYTES),
+            )
 
 
 def test_log_record_is_one_line_of_json_without_tokens(cluster):

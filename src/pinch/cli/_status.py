@@ -57,6 +57,11 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
             f"the disk is full on {', '.join(full_names[: None if show_all else MAX_NODE_ROW_COUNT])}: "
             "free space there, delete versions and run `pinch gc`, or add nodes"
         )
+    for slow_node in status.slow_nodes[: None if show_all else MAX_NODE_ROW_COUNT]:
+        click.echo(
+            f"{slow_node.name} is slow: it took {slow_node.probe_seconds * 1000:.0f} ms to deliver 1 MiB, "
+            f"and the median node {slow_node.median_seconds * 1000:.0f} ms. Check its disk, link and CPU"
+        )
     for warning in status.warnings[: None if show_all else MAX_WARNING_COUNT]:
         click.echo(f"warning: {warning}")
     failures = [

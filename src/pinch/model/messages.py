@@ -195,6 +195,12 @@ class ReplicationStatus(msgspec.Struct, frozen=True):
     max_path_count: int = MAX_DAMAGED_PATH_COUNT  # A list of so many paths may be incomplete.
 
 
+class SlowNode(msgspec.Struct, frozen=True):
+    name: str
+    probe_seconds: float  # To read 1 MiB from its disk and send it to the replica.
+    median_seconds: float  # Of the other nodes.
+
+
 class ClusterStatus(msgspec.Struct, frozen=True):
     is_healthy: bool
     epoch: int
@@ -209,6 +215,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     is_audit_running: bool = False  # `audit` is older than the request permits, so is_healthy is false.
     copy_count: int = MIN_COPY_COUNT
     repair: RepairStatus | None = None
+    slow_nodes: list[SlowNode] = []  # They do not affect is_healthy.
 
 
 class PublishRegistration(msgspec.Struct, frozen=True):

@@ -110,7 +110,13 @@ class ClusterEndpoints:
             self._auditor.report,
             not has_audit_ended,
         )
-        return create_response(replace(status, cache_nodes=self._caches.list_nodes()))
+        return create_response(
+            replace(
+                status,
+                cache_nodes=self._caches.list_nodes(),
+                slow_nodes=self._monitor.slow_node_detector.list_slow_nodes(),
+            )
+        )
 
     async def _avoid_node(self, request: web.Request) -> web.Response:
         """Have new chunks bypass the node for the body's seconds. A false report costs only traffic."""

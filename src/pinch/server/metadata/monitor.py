@@ -23,8 +23,10 @@ from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.degradation import DegradationTracker
 from pinch.server.metadata.failure_detector import FailureDetector
 from pinch.server.metadata.prober import Prober
+from pinch.server.metadata.slow_nodes import SlowNodeDetector
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import OUTDATED_DISKS_MESSAGE, EpochFence
+from pinch.server.storage.speed_probe import SPEED_PROBE_PATH
 
 MAX_PROBES_PER_SECOND = 500
 SETTLING_INTERVAL_SECONDS = 10
@@ -73,6 +75,10 @@ class Monitor:
     ) -> None:
         self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
         self.degradation = DegradationTracker()
+        self.slow_node_detector = SlowNodeDetector(
+            lambda: [member for member in fence.placement.members if member.name in self.heartbeats],
+            lambda member: http.send_request(member.address, "GET", SPEED_PROBE_PATH),
+        )
         self._catalog = catalog
         catalog.rollback_checked.clear()
         self._fence = fence

@@ -172,6 +172,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         ]
         metric_sources: list[MetricSource] = [
             partial(collect_node_metrics, disk, fence, reader, verifier),
+            monitor.slow_node_detector.collect_metrics,
             lambda: collect_replica_metrics(
                 store.get_state(),
                 create_cluster_status(
@@ -195,6 +196,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
                     [
                         finish_start(store, bootstrap_file),
                         monitor.run(),
+                        monitor.slow_node_detector.run(),
                         auditor.run(),
                         tokens.run(),
                         repeat_forever(

@@ -249,8 +249,8 @@ class ChunkStore:
             for name in self._list_prefix_names(dataset_id)
         }
 
-    def probe_random_chunk(self) -> None:
-        """Read one sector of stored data, which may be unreadable on a disk that accepts new writes."""
+    def probe_random_chunk(self, max_bytes: int = 0) -> None:
+        """Read at least a sector of a chunk, which may be unreadable on a disk that accepts new writes."""
         with contextlib.suppress(IndexError):  # A directory is empty.
             dataset_id = random.choice(self.list_dataset_ids())
             directory = f"{self.root}/{dataset_id}/{random.choice(self._list_prefix_names(dataset_id))}"
@@ -258,7 +258,7 @@ class ChunkStore:
             if DIGEST_PATTERN.fullmatch(name):
                 try:
                     with self.disk.track_operation("read", f"{directory}/{name}"):
-                        _read_chunk_file(f"{directory}/{name}", is_direct=True, max_bytes=0)
+                        _read_chunk_file(f"{directory}/{name}", is_direct=True, max_bytes=max_bytes)
                 except OSError:
                     self.read_chunk(dataset_id, bytes.fromhex(name), is_direct=True)
 

@@ -41,6 +41,7 @@ from pinch.server.storage.rescue import RescueEndpoints
 from pinch.server.storage.revocation_endpoints import RevocationEndpoints
 from pinch.server.storage.scrubber import load_scrub_position, run_scrub_pass
 from pinch.server.storage.space import measure_disk_space
+from pinch.server.storage.speed_probe import create_speed_probe_route
 
 CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
 CONNECTION_INTERVAL_SECONDS = 5
@@ -150,6 +151,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             *AuditEndpoints(store).get_routes(),
             *RescueEndpoints(store, fence, metadata.http).get_routes(),
             *RevocationEndpoints(verifier, checkpoints).get_routes(),
+            create_speed_probe_route(store),
             web.get("/v1/heartbeat", get_heartbeat),
             web.put("/v1/avoidance", record_avoidance),
             web.get("/v1/map", get_cluster_map),

@@ -19,6 +19,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} storage nodes do not answer. Run `pinch cluster status`."
+      - alert: PinchSlowStorageNode
+        expr: min by (storage_node) (pinch_slow_probe_seconds)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.storage_node }} takes {{ $value | humanizeDuration }} for 1 MiB. Check its disk, link and CPU."
       - alert: PinchUnderReplicated
         expr: min(pinch_under_replicated_groups) > 0
         for: 30m
