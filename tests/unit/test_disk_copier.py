@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from pinch.common.system import batch_io
 from pinch.model.digest import BLOCK_BYTES, hash_block
 from pinch.worker.agent import disk_copier
 from pinch.worker.agent.disk_copier import PREFETCH_THREAD_COUNT, DiskCopier
@@ -14,6 +15,7 @@ from pinch.worker.ipc.slot_memory import create_slot_memory
 from tests.support.waiting import TIMEOUT_SECONDS
 
 SLOT_COUNT = 13
+INVALID_DISK_SLOT = (1 << 63) // BLOCK_BYTES - 1  # It ends beyond the largest file offset.
 
 
 @pytest.fixture(params=["direct", "buffered"])
@@ -37,15 +39,42 @@ async def run_job(start_job, *arguments):
     return await asyncio.wait_for(result, TIMEOUT_SECONDS)
 
 
-async def test_scattered_slots_share_a_job_and_a_failed_write_affects_only_its_slots(file, memory):
-    write_views = file.write_views
-    file.write_views = lambda views, offset: write_views(views, offset) and offset != 20 * BLOCK_BYTES
-    copier, slots, disk_slots = DiskCopier(file, memory), list(range(SLOT_COUNT)), [1, *range(3, 13), 20, 30]
+@pytest.mark.parametrize("has_batch_io", [True, False])
+async def test_scattered_slots_share_a_job_and_a_failed_write_affects_only_its_slots(
+    monkeypatch, file, memory, has_batch_io
+):
+    if not has_batch_io:  # Each call fails with ENOSYS, as in a sandbox.
+        monkeypatch.setitem(batch_io.SYSTEM_CALLS, os.uname().machine, (-1,) * 4)
+    copier, slots = DiskCopier(file, memory), list(range(SLOT_COUNT))
+    disk_slots = [1, *range(3, 13), INVALID_DISK_SLOT, 30]
     assert await run_job(copier.write_slots, slots, disk_slots) == {1, *range(3, 13), 30}
+    disk_slots[-2] = 20
+    assert await run_job(copier.write_slots, slots[-2:-1], [20]) == {20}
     expected_digests = [hash_block(memory.get_slot_view(slot)) for slot in slots]
     digests = await run_job(copier.read_slots, slots[::-1], disk_slots, SLOT_COUNT * BLOCK_BYTES, False)
     assert digests == expected_digests == [hash_block(memory.get_slot_view(slot)) for slot in slots[::-1]]
     assert await run_job(copier.read_slots, [0], [3], 3, True) == [hash_block(b"\2\2\2")]
+
+
+async def test_prefetches_that_share_a_job_get_their_own_digests(file, memory):
+    copier, blocks = DiskCopier(file, memory), [bytes(memory.get_slot_view(slot)) for slot in range(3)]
+    assert await run_job(copier.write_slots, [0, 1, 2], [4, 5, 9]) == {4, 5, 9}
+    reads = [([7], [9], 5), ([9, 8], [4, 5], BLOCK_BYTES + 1), ([10], [31], 1), ([11], [4], BLOCK_BYTES)]
+    assert await asyncio.gather(*(run_job(copier.read_slots, *read, False) for read in reads)) == [
+        [hash_block(blocks[2][:5])],
+        [hash_block(blocks[0]), hash_block(blocks[1][:1])],
+        [hash_block(b"\x0b")],  # Beyond the end of the file, so the slot is unchanged.
+        [hash_block(blocks[0])],
+    ]
+
+
+def test_batch_reports_each_operation_and_may_exceed_one_submission(file, memory):
+    count, view = batch_io.MAX_OPERATION_COUNT + 2, memory.get_slot_view(0)[:4096]
+    operations = [([view], 2 * index * len(view)) for index in range(count + 1)]
+    assert file.transfer_batch(operations[:count], is_write=True) == [True] * count
+    assert file.transfer_batch(operations[::-1], is_write=False) == [False] + [True] * count
+    file.discard_content()
+    assert file.transfer_batch(operations[:2], is_write=True) == [False, False]
 
 
 async def test_jobs_fail_on_a_hung_disk_and_a_late_read_reaches_no_slot(monkeypatch, file, memory):
@@ -53,6 +82,7 @@ async def test_jobs_fail_on_a_hung_disk_and_a_late_read_reaches_no_slot(monkeypa
     copier = DiskCopier(file, memory)
     assert await run_job(copier.write_slots, [12], [0]) == {0}
     monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(disk_copier, "MAX_BATCH_BLOCKS", 1)
     read_end, write_end = os.pipe()
     has_recovered, ended_reads = threading.Event(), threading.Semaphore(0)
 
@@ -90,7 +120,8 @@ async def test_jobs_fail_on_a_hung_disk_and_a_late_read_reaches_no_slot(monkeypa
     assert digests == [hash_block(b"\x0d" * 3)]
 
 
-async def test_demand_does_not_wait_for_prefetches(file, memory):
+async def test_demand_does_not_wait_for_prefetches(monkeypatch, file, memory):
+    monkeypatch.setattr(disk_copier, "MAX_BATCH_BLOCKS", 1)
     copier, may_end = DiskCopier(file, memory), threading.Event()
     file.read_views = lambda views, offset, may_wait=True: may_wait and (not offset or may_end.wait())
     prefetches = [asyncio.create_task(run_job(copier.read_slots, [slot], [1], 1, False)) for slot in range(8)]

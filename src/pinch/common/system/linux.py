@@ -32,26 +32,26 @@ _SHORT_SLICE_NANOSECONDS = 300_000
 def create_memory_file(name: str) -> int:
     if hasattr(os, "memfd_create"):
         return os.memfd_create(name)
-    return _call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
+    return call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
 
 
 def open_pidfd(pid: int) -> int:
     if hasattr(os, "pidfd_open"):
         return os.pidfd_open(pid)
-    return _call_libc("syscall", _SYS_PIDFD_OPEN, pid, 0)
+    return call_libc("syscall", _SYS_PIDFD_OPEN, pid, 0)
 
 
 def copy_descriptor(pidfd: int, descriptor: int) -> int:
     """Duplicate another process's `descriptor`. It needs Linux 5.6, and permission to trace that process."""
-    return _call_libc("syscall", _SYS_PIDFD_GETFD, pidfd, descriptor, 0)
+    return call_libc("syscall", _SYS_PIDFD_GETFD, pidfd, descriptor, 0)
 
 
 def set_parent_death_signal(signal_number: int) -> None:
-    _call_libc("prctl", _PR_SET_PDEATHSIG, signal_number)
+    call_libc("prctl", _PR_SET_PDEATHSIG, signal_number)
 
 
 def set_process_name(name: str) -> None:
-    _call_libc("prctl", _PR_SET_NAME, name.encode())
+    call_libc("prctl", _PR_SET_NAME, name.encode())
 
 
 def request_short_time_slice() -> None:
@@ -63,12 +63,12 @@ def request_short_time_slice() -> None:
     with contextlib.suppress(OSError):  # A sandbox may forbid these calls.
         if number and os.sched_getscheduler(0) == os.SCHED_OTHER and (niceness := os.nice(0)) >= 0:
             fields = (os.SCHED_OTHER, _SCHED_FLAG_RESET_ON_FORK, niceness, 0, _SHORT_SLICE_NANOSECONDS, 0, 0)
-            _call_libc("syscall", number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *fields), 0)
+            call_libc("syscall", number, 0, _SCHED_ATTR.pack(_SCHED_ATTR.size, *fields), 0)
 
 
 def become_subreaper() -> None:
     """Inherit each descendant whose parent exits."""
-    _call_libc("prctl", _PR_SET_CHILD_SUBREAPER, 1)
+    call_libc("prctl", _PR_SET_CHILD_SUBREAPER, 1)
 
 
 def forbid_id_changes() -> None:
@@ -77,20 +77,20 @@ def forbid_id_changes() -> None:
 
     if os.geteuid() == 0:
         for capability in (_CAP_SETGID, _CAP_SETUID):
-            _call_libc("prctl", _PR_CAPBSET_DROP, ctypes.c_ulong(capability))
-    _call_libc("prctl", _PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+            call_libc("prctl", _PR_CAPBSET_DROP, ctypes.c_ulong(capability))
+    call_libc("prctl", _PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
 
 
 def mount_file_system(
     kind: str, directory: str, flags: int, options: str = "", source: str = "pinch"
 ) -> None:
-    _call_libc("mount", source.encode(), os.fsencode(directory), kind.encode(), flags, options.encode())
+    call_libc("mount", source.encode(), os.fsencode(directory), kind.encode(), flags, options.encode())
 
 
 def exchange_paths(first: str, second: str) -> None:
     """Raises OSError, also before glibc 2.28."""
     try:
-        _call_libc(
+        call_libc(
             "renameat2", _AT_FDCWD, os.fsencode(first), _AT_FDCWD, os.fsencode(second), _RENAME_EXCHANGE
         )
     except AttributeError as error:
@@ -98,14 +98,14 @@ def exchange_paths(first: str, second: str) -> None:
 
 
 def unshare_namespaces(flags: int) -> None:
-    _call_libc("unshare", flags)
+    call_libc("unshare", flags)
 
 
 def protect_mapping(mapping: mmap.mmap) -> None:
     """Set PROT_NONE on a writable `mapping`. A system call that uses it then fails with EFAULT."""
     import ctypes
 
-    _call_libc("mprotect", ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(len(mapping)), 0)
+    call_libc("mprotect", ctypes.byref(ctypes.c_char.from_buffer(mapping)), ctypes.c_size_t(len(mapping)), 0)
 
 
 def get_file_system_type(descriptor: int) -> int:
@@ -113,7 +113,7 @@ def get_file_system_type(descriptor: int) -> int:
     import ctypes
 
     status = (ctypes.c_ulong * 32)()
-    _call_libc("fstatfs", descriptor, status)
+    call_libc("fstatfs", descriptor, status)
     return int(status[0]) & 0xFFFFFFFF
 
 
@@ -124,7 +124,7 @@ def _load_function(name: str) -> Callable[..., int]:
     return ctypes.CDLL(None, use_errno=True)[name]
 
 
-def _call_libc(name: str, *arguments: object) -> int:
+def call_libc(name: str, *arguments: object) -> int:
     import ctypes
 
     result = _load_function(name)(*arguments)

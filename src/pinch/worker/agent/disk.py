@@ -8,11 +8,9 @@ from collections.abc import Callable
 from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES
 from pinch.policy.scheduler.instructions import Load, Spill
 from pinch.policy.scheduler.scheduler import Scheduler
-from pinch.worker.agent.disk_copier import DiskCopier
+from pinch.worker.agent.disk_copier import MAX_BATCH_BLOCKS, DiskCopier
 from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.ipc.arena import ArenaWriter, DiskReader, TableWriter
-
-MAX_SPILL_BATCH_BLOCKS = 16  # Smaller extents share a job, and a system call if they are adjacent on disk.
 
 
 class DiskTier:
@@ -36,9 +34,10 @@ class DiskTier:
         self._arena = arena
         self._scheduler = scheduler
         self._schedule_step = schedule_step
-        self._copier = DiskCopier(file, arena.memory)
+        self._copier = DiskCopier(file, arena.memory, scheduler.record_disk_job)
         self._loop = asyncio.get_running_loop()
         self._spills: list[Spill] = []
+        self._spill_block_count = 0
         file.watch_free_space(lambda count: self._loop.call_soon_threadsafe(self._record_truncation, count))
 
     def start_spill(self, spill: Spill) -> None:
@@ -46,13 +45,14 @@ class DiskTier:
         if not self._spills:
             self._loop.call_soon(self._write_spills)
         self._spills.append(spill)
-        if sum(len(item.slots) for item in self._spills) >= MAX_SPILL_BATCH_BLOCKS:
+        self._spill_block_count += len(spill.slots)
+        if self._spill_block_count >= MAX_BATCH_BLOCKS:
             self._write_spills()
 
     def start_load(self, load: Load) -> None:
         self._arena.invalidate_slots(load.slots)
         byte_count = self._table.get_byte_count(load.disk_slots)
-        end_load = functools.partial(self._end_load, load, byte_count, self._loop.time())
+        end_load = functools.partial(self._end_load, load, byte_count)
         if self._file.is_buffered:
             if digests := self._copier.read_cached_slots(load.slots, load.disk_slots, byte_count):
                 self._loop.call_soon(end_load, digests)
@@ -68,15 +68,13 @@ class DiskTier:
 
     def _write_spills(self) -> None:
         spills, self._spills = sorted(self._spills, key=lambda spill: spill.disk_slots[0]), []
+        self._spill_block_count = 0
         if spills:
             slots = [slot for spill in spills for slot in spill.slots]
             disk_slots = [slot for spill in spills for slot in spill.disk_slots]
-            self._copier.write_slots(
-                slots, disk_slots, functools.partial(self._end_spills, spills, self._loop.time())
-            )
+            self._copier.write_slots(slots, disk_slots, functools.partial(self._end_spills, spills))
 
-    def _end_spills(self, spills: list[Spill], start_time: float, written_slots: set[int]) -> None:
-        self._scheduler.record_disk_job(len(written_slots), self._loop.time() - start_time)
+    def _end_spills(self, spills: list[Spill], written_slots: set[int]) -> None:
         arena = self._arena
         for spill in spills:
             if is_written := written_slots.issuperset(spill.disk_slots):
@@ -85,9 +83,8 @@ class DiskTier:
             self._scheduler.complete_spill(spill.keys, is_written)
         self._schedule_step()
 
-    def _end_load(self, load: Load, byte_count: int, start_time: float, digests: list[bytes]) -> None:
+    def _end_load(self, load: Load, byte_count: int, digests: list[bytes]) -> None:
         """Publish the blocks whose `digests` are those that they had when they were written."""
-        self._scheduler.record_disk_job(len(load.slots), self._loop.time() - start_time)
         expected = self._table.get_digests(load.disk_slots)
         parts = [(True, len(digests))]
         if b"".join(digests) != expected:

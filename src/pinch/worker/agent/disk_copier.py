@@ -6,9 +6,12 @@ The disk reads and writes the slots themselves. The event loop never waits for i
 import asyncio
 import contextlib
 import functools
+import itertools
 import queue
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from pinch.common.system.threads import try_start_thread
 from pinch.model.digest import BLOCK_BYTES, hash_block
@@ -18,21 +21,32 @@ from pinch.worker.ipc.slot_memory import SlotMemory, group_slots
 DEMAND_THREAD_COUNT = 4
 PREFETCH_THREAD_COUNT = 2  # On a slow disk, a demand waits behind their extents.
 WRITE_THREAD_COUNT = 2
+MAX_BATCH_BLOCKS = 64  # Smaller extents share a job.
 DISK_TIMEOUT_SECONDS = 10  # A disk that completes no operation for this long has hung.
 CHECK_COUNT = 10  # The timeout counts checks, so that a suspension of the whole job does not expire it.
 
 
 @dataclass(eq=False, slots=True)
 class Job:
+    block_count: int
     use_disk: Callable[[], object]  # It runs in a thread.
     on_end: Callable[[bool], None]  # Its argument is False if the disk has hung.
     may_abandon: Callable[[], bool] = lambda: True  # Called while `use_disk` hangs.
+    start_time: float = field(default_factory=time.monotonic)
+
+
+class Read(NamedTuple):
+    slots: list[int]
+    disk_slots: list[int]
+    byte_count: int
+    on_end: Callable[[list[bytes]], None]
 
 
 class JobQueue:
     """Runs jobs in threads. While the disk hangs, every job ends at once."""
 
-    def __init__(self, max_thread_count: int) -> None:
+    def __init__(self, max_thread_count: int, record_job: Callable[[int, float], None]) -> None:
+        self._record_job = record_job
         self._max_thread_count = max_thread_count
         self._thread_count = 0
         self._loop = asyncio.get_running_loop()
@@ -60,12 +74,13 @@ class JobQueue:
 
     def _run_job(self, job: Job) -> None:
         job.use_disk()
-        self._loop.call_soon_threadsafe(self._end_job, job)
+        self._loop.call_soon_threadsafe(self._end_job, job, time.monotonic())
 
-    def _end_job(self, job: Job) -> None:
+    def _end_job(self, job: Job, end_time: float) -> None:
         self._idle_check_count = 0
         if job in self._jobs:
             self._jobs.remove(job)
+            self._record_job(job.block_count, end_time - job.start_time)
             job.on_end(True)
 
     def _check_progress(self) -> None:
@@ -81,53 +96,63 @@ class JobQueue:
                     queued_jobs.add(self._queued_jobs.get_nowait())
             for job in [job for job in self._jobs if job in queued_jobs or job.may_abandon()]:
                 self._jobs.remove(job)
+                self._record_job(job.block_count, DISK_TIMEOUT_SECONDS)
                 job.on_end(False)
 
 
-def iterate_transfers(
+def list_operations(
     memory: SlotMemory, slots: list[int], disk_slots: list[int]
-) -> Iterator[tuple[range, list[memoryview]]]:
-    """Yield each run of adjacent `disk_slots`, which one system call serves, with the views of its slots."""
-    index = 0
+) -> list[tuple[list[memoryview], int]]:
+    """Return the views of `slots` and the file offset for each run of adjacent `disk_slots`."""
+    operations, index = [], 0
     for run in group_slots(disk_slots):
-        yield run, memory.get_views(slots[index : index + len(run)])
+        operations.append((memory.get_views(slots[index : index + len(run)]), run.start * BLOCK_BYTES))
         index += len(run)
+    return operations
 
 
 class DiskCopier:
-    def __init__(self, file: ScratchFile, memory: SlotMemory) -> None:
+    def __init__(
+        self,
+        file: ScratchFile,
+        memory: SlotMemory,
+        record_job: Callable[[int, float], None] = lambda block_count, seconds: None,
+    ) -> None:
+        """`record_job` gets seconds that exclude the event loop's delay, which is not the disk's."""
         self._file = file
         self._memory = memory
-        self._read_memory: SlotMemory | None = (
-            None  # A second mapping, which a hung read can be cut off from.
-        )
-        self._demands = JobQueue(DEMAND_THREAD_COUNT)
-        self._prefetches = JobQueue(PREFETCH_THREAD_COUNT)
-        self._writes = JobQueue(WRITE_THREAD_COUNT)
+        # A second mapping, which a hung read can be cut off from.
+        self._read_memory: SlotMemory | None = None
+        self._demands = JobQueue(DEMAND_THREAD_COUNT, record_job)
+        self._prefetches = JobQueue(PREFETCH_THREAD_COUNT, record_job)
+        self._writes = JobQueue(WRITE_THREAD_COUNT, record_job)
+        self._batch: list[Read] = []  # The prefetches of this iteration of the event loop.
+        self._batch_block_count = 0
 
     def write_slots(
         self, slots: list[int], disk_slots: list[int], on_end: Callable[[set[int]], None]
     ) -> None:
         """Pass the written `disk_slots` to `on_end`. A late write is harmless, since loads are verified."""
-        transfers = list(iterate_transfers(self._memory, slots, disk_slots))
-        written_slots: set[int] = set()
+        operations = list_operations(self._memory, slots, disk_slots)
+        results: list[bool] = []
 
-        def write_runs() -> None:
-            for run, views in transfers:
-                if self._file.write_views(views, run.start * BLOCK_BYTES):
-                    written_slots.update(run)
+        def end_write(has_ended: bool) -> None:
+            runs = itertools.compress(group_slots(disk_slots), results if has_ended else ())
+            on_end(set(itertools.chain.from_iterable(runs)))
 
-        self._writes.add_job(Job(write_runs, lambda has_ended: on_end(written_slots if has_ended else set())))
+        self._writes.add_job(
+            Job(len(slots), lambda: results.extend(self._file.transfer_batch(operations, True)), end_write)
+        )
 
     def bypass_page_cache(self) -> None:
         self._file.bypass_page_cache()
-        self._writes.add_job(Job(self._file.drop_cached_pages, lambda has_ended: None))
+        self._writes.add_job(Job(0, self._file.drop_cached_pages, lambda has_ended: None))
 
     def read_cached_slots(self, slots: list[int], disk_slots: list[int], byte_count: int) -> list[bytes]:
         """Like `read_slots`, but at once. Return no digests unless the page cache has all the blocks."""
         is_cached = all(
-            self._file.read_views(views, run.start * BLOCK_BYTES, may_wait=False)
-            for run, views in iterate_transfers(self._memory, slots, disk_slots)
+            self._file.read_views(views, offset, may_wait=False)
+            for views, offset in list_operations(self._memory, slots, disk_slots)
         )
         return hash_slots(self._memory, slots, byte_count) if is_cached else []
 
@@ -143,20 +168,35 @@ class DiskCopier:
 
         The caller compares them, which also detects an I/O error. On a hung disk they are empty.
         """
+        read = Read(slots, disk_slots, byte_count, on_end)
+        if is_demand:
+            self._demands.add_job(self._create_read_job([read]))
+            return
+        if not self._batch:
+            asyncio.get_running_loop().call_soon(self._start_batch)
+        self._batch.append(read)
+        self._batch_block_count += len(slots)
+        if self._batch_block_count >= MAX_BATCH_BLOCKS:
+            self._start_batch()
+
+    def _start_batch(self) -> None:
+        reads, self._batch, self._batch_block_count = self._batch, [], 0
+        if reads:
+            self._prefetches.add_job(self._create_read_job(reads))
+
+    def _create_read_job(self, reads: list[Read]) -> Job:
         memory = self._read_memory = self._read_memory or self._memory.create_mapping()
-        transfers = list(iterate_transfers(memory, slots, disk_slots))
+        slots = [slot for read in reads for slot in read.slots]
+        operations = list_operations(memory, slots, [slot for read in reads for slot in read.disk_slots])
 
-        def read_runs() -> None:
-            for run, views in transfers:
-                self._file.read_views(views, run.start * BLOCK_BYTES)
-
-        def end_read(has_ended: bool) -> None:
+        def end_reads(has_ended: bool) -> None:
             # In the thread, hashing would wait for the interpreter lock once for each block.
             is_readable = has_ended and memory is self._read_memory
-            on_end(hash_slots(memory, slots, byte_count) if is_readable else [b""] * len(slots))
+            for slots, _, byte_count, on_end in reads:
+                on_end(hash_slots(memory, slots, byte_count) if is_readable else [b""] * len(slots))
 
-        may_abandon = functools.partial(self._detach_read, memory, slots)
-        (self._demands if is_demand else self._prefetches).add_job(Job(read_runs, end_read, may_abandon))
+        read_batch = functools.partial(self._file.transfer_batch, operations, False)
+        return Job(len(slots), read_batch, end_reads, functools.partial(self._detach_read, memory, slots))
 
     def _detach_read(self, memory: SlotMemory, slots: list[int]) -> bool:
         """Return whether a hung read into `memory` can no longer reach `slots`, which may then be reused.

@@ -7,10 +7,14 @@ import os
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from pinch.common.system.linux import RWF_NOWAIT
 from pinch.common.system.threads import try_start_thread
 from pinch.model.digest import BLOCK_BYTES
+
+if TYPE_CHECKING:
+    from pinch.common.system.batch_io import BatchIO, Operation
 
 RESERVE_SHARE = 1 / 4  # Of the space that is free when the file is created.
 MIN_RESERVE_BYTES = 1 << 30  # A larger budget can lower the reserve to this.
@@ -59,6 +63,7 @@ class ScratchFile:
         free_bytes = get_free_bytes(self.descriptor)
         self.reserve_bytes = min(RESERVE_SHARE * free_bytes, max(free_bytes - max_bytes, MIN_RESERVE_BYTES))
         self._is_discarded = False
+        self._batch_io: BatchIO | None = None
         if not self.is_buffered:
             self.bypass_page_cache()
 
@@ -72,14 +77,29 @@ class ScratchFile:
             os.fdatasync(self.descriptor)
             os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
+    def transfer_batch(self, operations: "list[Operation]", is_write: bool) -> list[bool]:
+        """Return whether each of `operations` was read or written completely."""
+        results: list[bool] = []
+        while len(operations) - len(results) > 1 and not self.is_buffered:
+            if is_write and not self._may_write(
+                max(offset + sum(map(len, views)) for views, offset in operations)
+            ):
+                break
+            if self._batch_io is None:
+                from pinch.common.system import batch_io  # It imports ctypes, which most runs do not need.
+
+                self._batch_io = batch_io.BatchIO()
+            if not (part := self._batch_io.transfer(self.descriptor, operations[len(results) :], is_write)):
+                break
+            results += part
+        transfer_views = self.write_views if is_write else self.read_views
+        return results + [transfer_views(views, offset) for views, offset in operations[len(results) :]]
+
     def write_views(self, views: list[memoryview], offset: int) -> bool:
         """Return whether everything was written."""
         end = offset + sum(map(len, views))
         try:
-            is_growing = end > os.fstat(self.descriptor).st_size
-            if self._is_discarded or (is_growing and get_free_bytes(self.descriptor) < self.reserve_bytes):
-                return False
-            return offset + os.pwritev(self.descriptor, views, offset) == end
+            return self._may_write(end) and offset + os.pwritev(self.descriptor, views, offset) == end
         except OSError:
             return False
 
@@ -114,6 +134,16 @@ class ScratchFile:
 
     def close(self) -> None:
         self._file.close()
+
+    def _may_write(self, end: int) -> bool:
+        """Return whether the file may reach the offset `end`."""
+        try:
+            is_growing = end > os.fstat(self.descriptor).st_size
+            return not (
+                self._is_discarded or (is_growing and get_free_bytes(self.descriptor) < self.reserve_bytes)
+            )
+        except OSError:
+            return False
 
     def _release_space(self, free_bytes: int) -> int | None:
         """Return the remaining slot count if the file was truncated."""
