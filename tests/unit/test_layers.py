@@ -13,7 +13,7 @@ LAYERS = [
     *(f"policy.{name}" for name in ("routing", "scheduler", "inference", "predictors", "simulator")),
     *(f"common.{name}" for name in ("config_file", "config", "system", "transport")),
     *(f"worker.{name}" for name in ("ipc", "reports", "fetch", "lookahead", "agent", "shared_agent")),
-    *(f"worker.{name}" for name in ("client", "outputs", "mount", "run")),
+    *(f"worker.{name}" for name in ("client", "outputs", "mount", "gateway", "run")),
     *(f"server.{name}" for name in ("node", "storage", "cache", "metadata")),
     *(f"tools.{name}" for name in ("iteration", "process_pool", "cluster")),
     "tools",  # `publisher` and `datasets` use each other's modules.

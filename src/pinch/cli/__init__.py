@@ -11,7 +11,7 @@ from pinch.common.errors import AdmissionError, AuthorizationError, PinchError, 
 from pinch.common.system.notices import print_notice
 
 # An analysis may depend on their output. For `verify` and `cluster status`, unavailability is a result.
-READING_COMMANDS = ("cat", "ls", "export", "diff", "mount", "run")
+READING_COMMANDS = ("cat", "ls", "export", "diff", "mount", "run", "serve")
 
 
 def buffer_standard_output() -> None:

@@ -76,7 +76,7 @@ OPTIONS = {
     "--placeholder": Option(
         "placeholder",
         "TEXT",
-        "Replace every TEXT in COMMAND by the mounted version, and leave {data}, {url} and {results} as "
+        "Replace every TEXT in COMMAND by the mounted version, and leave the other placeholders as "
         "they are. An empty TEXT replaces nothing.",
     ),
     "--report": Option("report_file", "FILENAME", "Write a JSON report here."),

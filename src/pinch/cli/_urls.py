@@ -8,7 +8,7 @@ import click
 # fsspec chains protocols with `::`. RFC 8089 allows file:/PATH, and pathlib makes s3:/BUCKET of s3://BUCKET.
 URL_PATTERN = re.compile(r"([\w+.-]+::)*[A-Za-z][\w+.-]*://?")
 # The names of the parameters that interpret a URL themselves, or that are free text.
-URL_PARAMETER_NAMES = {"locations", "location", "reference", "placeholder", "message"}
+URL_PARAMETER_NAMES = {"locations", "location", "reference", "placeholder", "message", "cors_origins"}
 
 
 class NonUrlType(click.ParamType):  # type: ignore[type-arg]  # It is not generic in click 8.2.

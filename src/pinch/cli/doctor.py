@@ -13,7 +13,9 @@ STATUS_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}
 @click.command()
 @click.argument("reference", metavar="[NAME]", required=False)
 @click.option("--cache-budget", metavar="SIZE", help="The budget to check. [default: that of `pinch run`]")
-@click.option("--no-mount", is_flag=True, help="Do not check FUSE, which handles do not need.")
+@click.option(
+    "--no-mount", is_flag=True, help="Do not check FUSE, which handles, {http} and {s3} do not need."
+)
 @click.option("--json", "as_json", is_flag=True, help="Print a JSON array.")
 def command(reference: str | None, cache_budget: str | None, no_mount: bool, as_json: bool) -> None:
     """Check that runs can work on this machine, and name each remedy.

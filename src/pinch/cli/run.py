@@ -29,6 +29,7 @@ def command(**parameters: Any) -> None:
 
     Options after the start of COMMAND are its own. In an argument, {data} ($PINCH_DATA) is the mounted
     version, {url} is its pinch:// URL, and {results} ($PINCH_RESULTS) is an empty directory for the results.
+    {http} and {s3} are URLs of the version on loopback, and without {data} need no mount.
     No process outlives the run. The exit status is COMMAND's own, 69 if data was unavailable, 74 if output
     may be incomplete, or 75 if the run was refused.
     """

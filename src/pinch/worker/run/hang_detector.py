@@ -96,10 +96,13 @@ class WatchedProcess:
 
 
 class HangDetector:
-    def __init__(self, agent_pid: int, server_pids: list[int], stall_timeout: float) -> None:
+    def __init__(
+        self, agent_pid: int, server_pids: list[int], stall_timeout: float, gateway_pid: int = 0
+    ) -> None:
         self._processes = [WatchedProcess("mount server", pid, False) for pid in server_pids]
-        if agent_pid:
-            self._processes.append(WatchedProcess("agent", agent_pid, True))
+        for name, pid in (("agent", agent_pid), ("gateway", gateway_pid)):
+            if pid:
+                self._processes.append(WatchedProcess(name, pid, True))
         self._timeout_seconds = max(stall_timeout, END_TIMEOUT_SECONDS)
         self._seconds_since_signal = math.inf  # It counts checks, like `idle_seconds`.
 

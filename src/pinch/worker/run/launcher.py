@@ -77,6 +77,12 @@ class Launcher:
         self._plan, self._settings, self._address = plan, settings, address
         check_procfs()
         check_directories(plan)
+        self._gateway = None
+        if plan.gateway_protocols:
+            from pinch.worker.gateway.process import GatewayProcess
+
+            self._gateway = GatewayProcess(address, "s3" in plan.gateway_protocols)
+            stack.callback(self._gateway.stop_server)
         self._mounts = stack.enter_context(RunMounts(plan.mounts))
         self._mounts.start_servers(address, settings, run_id)
         self._notifier = AgentNotifier(address)
@@ -86,9 +92,14 @@ class Launcher:
         self._results = ResultsDirectory(plan.options.results_directory, run_id, plan.options.command)
         stack.callback(self._results.close)
         self._mounts.serve_versions(self._versions, self._inputs)
+        if self._gateway:
+            self._gateway.serve_version(self._versions[0])
         self._listener = StatusListener(address)
         self._detector = HangDetector(
-            announcement.agent_pid, list(self._mounts.get_connections()), settings.stall_timeout
+            announcement.agent_pid,
+            list(self._mounts.get_connections()),
+            settings.stall_timeout,
+            self._gateway.server.pid if self._gateway else 0,
         )
 
     def _open_versions(self, admitted_version: Version | None) -> list[Version]:
@@ -127,6 +138,9 @@ class Launcher:
             VERSION_VARIABLE: labels[0],
             PINS_VARIABLE: format_pins(self._settings.enclosing_run.pins, self._plan.references, labels),
         }
+        if gateway := self._gateway:
+            values |= {"http": gateway.endpoint.http_url, "s3": gateway.endpoint.s3_url}
+            environment = gateway.endpoint.create_environment(environment, gateway.has_s3)
         return Job(
             self._plan.template.expand_placeholders(values),
             environment,
@@ -138,7 +152,10 @@ class Launcher:
     def run_analysis(self, search_paths: dict[str, str], broker: MemoryBroker | None) -> AnalysisEnd:
         """Return once all of the run's processes have ended. `search_paths` has the user's variables."""
         before_exec = functools.partial(self._mounts.prepare_process, self._plan.options.allows_setuid)
-        analysis = Analysis(self._create_job(search_paths), self._mounts.get_connections(), before_exec)
+        connections = self._mounts.get_connections()
+        if self._gateway:
+            connections[self._gateway.server.pid] = self._gateway.listener_descriptor
+        analysis = Analysis(self._create_job(search_paths), connections, before_exec)
         self._listener.enable_signal()
         self._detector.start_thread()
         if broker:
@@ -180,10 +197,13 @@ class Launcher:
         outside_use = self._mounts.find_outside_use()
         self._detector.lower_timeout(END_TIMEOUT_SECONDS)
         self._mounts.detach()  # Saving what was written may read the version.
+        gateway_failure = self._gateway.stop_server() if self._gateway else None
         report = finish_agent(self._address, end.exit_status)
         if self._plan.mounts:
             report.cpu_seconds["mount"] = self._mounts.measure_cpu_seconds()
-        server_failure = self._mounts.stop_servers()
+        if self._gateway:
+            report.cpu_seconds["gateway"] = self._gateway.cpu_seconds
+        server_failure = self._mounts.stop_servers() or gateway_failure
         facts = RunFacts(
             end.exit_status,
             report.failure or server_failure or end.failure or self._find_enclosing_failure(),

@@ -1,4 +1,4 @@
-"""Finds the placeholders of a command: {data}, {data:NAME}, {url} and {results} (journal/command-line.md).
+"""Finds the placeholders of a command: those of NAMES, and {data:NAME} (journal/command-line.md).
 
 Many languages give such text a meaning of their own. Each occurrence is first renamed, as to {data_N_}, which
 keeps a program's syntax and identifies the occurrence after any unquoting. Rules then exclude occurrences.
@@ -10,8 +10,8 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
-NAMES = ("data", "url", "results")
-MARKER = r"\{(?:data|url|results)_(\d+)_\}"
+NAMES = ("data", "url", "results", "http", "s3")
+MARKER = rf"\{{(?:{'|'.join(NAMES)})_(\d+)_\}}"
 # An absolute path cannot start after these: ${data}, $hash{data}, \input{data}, #{data}, output/{data}.
 NOT_BEFORE_PATH = r"([\w$#%\\\])}.]|->|[^:/]/)\Z"
 BEFORE_PATH = r"((^|\s)-\w+|\\[0nt])\Z"  # Exceptions: -I{data}, and \n{data}.

@@ -9,6 +9,7 @@ from pinch.model.names import parse_reference
 from pinch.worker.run.placeholder import CommandTemplate, parse_command
 
 DEFAULT_BACKGROUND_TIMEOUT_SECONDS = 60.0
+GATEWAY_PLACEHOLDERS = frozenset({"http", "s3"})
 
 
 class RunOptions(NamedTuple):
@@ -40,6 +41,10 @@ class RunPlan(NamedTuple):
     template: CommandTemplate
     background_timeout_seconds: float
 
+    @property
+    def gateway_protocols(self) -> frozenset[str]:
+        return GATEWAY_PLACEHOLDERS.intersection(self.template.list_placeholders())
+
 
 def create_plan(options: RunOptions) -> RunPlan:
     """Raises UsageError."""
@@ -48,7 +53,7 @@ def create_plan(options: RunOptions) -> RunPlan:
     names = [parse_reference(reference)[0] for reference in references]
     template = parse_command(list(options.command), options.placeholder, names)
     check_directories(options)
-    if options.is_mounted:
+    if options.is_mounted and not uses_only_gateway(options, template):
         mounts = [MountPlan(options.mount_path, options.output_directory, False)]
         prefix = options.mount_path and options.mount_path.rstrip("/")
         mounts += [MountPlan(prefix and f"{prefix}-{name}", None, True) for name in names[1:]]
@@ -56,6 +61,17 @@ def create_plan(options: RunOptions) -> RunPlan:
         check_unmounted(options, template)
         mounts = []
     return RunPlan(options, references, mounts, template, get_background_timeout(options))
+
+
+def uses_only_gateway(options: RunOptions, template: CommandTemplate) -> bool:
+    names = template.list_placeholders()
+    return not (
+        GATEWAY_PLACEHOLDERS.isdisjoint(names)
+        or any(name.startswith("data") for name in names)
+        or options.mount_path
+        or options.output_directory
+        or options.other_references
+    )
 
 
 def get_data_variable(name: str) -> str:

@@ -1,0 +1,212 @@
+"""Answers the requests for /SECRET/NAME@NUMBER/PATH, and those of S3 for /BUCKET/KEY."""
+
+import asyncio
+import contextlib
+import hmac
+import html
+import os
+import resource
+import socket
+import ssl
+import sys
+from collections.abc import AsyncIterator, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from http import HTTPStatus
+from urllib.parse import parse_qsl, quote, unquote_to_bytes
+
+from aiohttp import web
+
+from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.system.notices import print_notice
+from pinch.model.manifest import MAX_PATH_BYTES, File
+from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.gateway import s3
+from pinch.worker.gateway.conditions import create_validators, evaluate_preconditions, select_range
+from pinch.worker.gateway.connections import reset_connection
+from pinch.worker.gateway.endpoint import REGION, Endpoint
+from pinch.worker.gateway.exchange import PIECE_BYTES, Exchange
+from pinch.worker.gateway.listing import find_target, iterate_children
+from pinch.worker.gateway.s3 import RequestError
+
+THREAD_COUNT = 64  # Each waits for one miss.
+KEEPALIVE_SECONDS = 7 * 86400  # The close of an idle connection can cross a request, which then fails.
+# A client may ask for a whole file only to learn its size, as remfile does.
+MAX_OPEN_ENDED_HINT_BYTES = 16 << 20
+METHODS = ("GET", "HEAD", "OPTIONS")
+
+
+class Gateway:
+    """A subclass decides what a failed read does, and may record refusals and abandoned requests."""
+
+    def __init__(self, reader: VersionReader, endpoint: Endpoint, cors_origins: Collection[str] = ()) -> None:
+        self._reader = reader
+        self._endpoint = endpoint
+        self._cors_origins = cors_origins
+
+    def _handle_read_failure(self, client: AgentClient, error: PinchError) -> None:
+        """Called in a thread. Raise, or return once the read may be repeated."""
+        raise error
+
+    def _record_failure(self, error: PinchError) -> None:
+        """Called before a client gets an error that it may take for absent data."""
+        print_notice(str(error))
+
+    def _check_client(self, exchange: Exchange, has_secret: bool, bucket: str) -> None:
+        if not has_secret:
+            raise RequestError(HTTPStatus.FORBIDDEN, "AccessDenied", "the request lacks the gateway's secret")
+
+    @contextlib.contextmanager
+    def _track_exchange(self, exchange: Exchange) -> Iterator[None]:
+        """A ConnectionError means that the client has abandoned the request."""
+        yield
+
+    @contextlib.asynccontextmanager
+    async def serve_requests(
+        self, listener: socket.socket, tls_context: ssl.SSLContext | None = None
+    ) -> AsyncIterator[None]:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        sys.setrecursionlimit(2 * MAX_PATH_BYTES)  # For a listing of the deepest tree.
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
+        server = web.Server(
+            self._handle_request,
+            access_log=None,
+            keepalive_timeout=KEEPALIVE_SECONDS,
+            max_line_size=12 * MAX_PATH_BYTES,
+        )
+        await loop.create_server(server, sock=listener, ssl=tls_context, backlog=socket.SOMAXCONN)
+        try:
+            yield
+        finally:
+            for connection in server.connections:
+                reset_connection(connection.transport)
+
+    async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        exchange = Exchange(request, self._reader, self._handle_read_failure)
+        exchange.common_headers = self._create_cors_headers(request)
+        with contextlib.suppress(ConnectionError), self._track_exchange(exchange):
+            try:
+                await self._route_request(exchange)
+            except ConnectionError:
+                raise
+            except RequestError as error:
+                await send_error(exchange, error)
+            except Exception as error:
+                if not isinstance(error, PinchError):
+                    error = UnavailableError(f"the gateway could not answer a request: {error!r}")
+                self._record_failure(error)
+                status = HTTPStatus.SERVICE_UNAVAILABLE
+                await send_error(exchange, RequestError(status, "DataUnavailable", str(error)))
+            assert exchange.response is not None
+            return exchange.response
+        reset_connection(request.transport)
+        return web.Response(status=HTTPStatus.SERVICE_UNAVAILABLE)  # It cannot be sent.
+
+    def _create_cors_headers(self, request: web.BaseRequest) -> dict[str, str]:
+        origin = request.headers.get("Origin")
+        if not origin or not (origin in self._cors_origins or "*" in self._cors_origins):
+            return {"Vary": "Origin"} if self._cors_origins else {}
+        return {
+            "Vary": "Origin",
+            "Access-Control-Allow-Origin": origin,
+            "Access-Control-Allow-Methods": ", ".join(METHODS),
+            "Access-Control-Allow-Headers": request.headers.get("Access-Control-Request-Headers", "Range"),
+            "Access-Control-Allow-Private-Network": "true",
+            "Access-Control-Expose-Headers": "Accept-Ranges, Content-Length, Content-Range, ETag",
+            "Access-Control-Max-Age": "7200",
+        }
+
+    def _is_secret(self, text: str) -> bool:
+        return hmac.compare_digest(os.fsencode(text), self._endpoint.secret.encode())
+
+    async def _route_request(self, exchange: Exchange) -> None:
+        request, endpoint = exchange.request, self._endpoint
+        allow_header = {"Allow": ", ".join(METHODS)}
+        if request.method == "OPTIONS":  # A browser's preflight request has no credentials.
+            return await exchange.send_response(
+                web.Response(status=HTTPStatus.NO_CONTENT, headers=allow_header)
+            )
+        raw_path, _, query_text = request.raw_path.partition("?")
+        query = dict(parse_qsl(query_text, keep_blank_values=True, errors="surrogateescape"))
+        root, _, path = os.fsdecode(unquote_to_bytes(os.fsencode(raw_path)))[1:].partition("/")
+        if is_http := self._is_secret(root):
+            root, _, path = path.partition("/")
+        access_key = s3.find_access_key(request.headers.get("Authorization", ""), query)
+        self._check_client(exchange, is_http or self._is_secret(access_key), root)
+        if root != (expected_root := endpoint.label if is_http else endpoint.bucket):
+            message = f"a client has asked the gateway for {root!r}, but it serves only {expected_root}"
+            if root:
+                self._record_failure(UnavailableError(message))
+            raise RequestError(HTTPStatus.FORBIDDEN, "AccessDenied", message)
+        if request.method not in METHODS:
+            status = HTTPStatus.METHOD_NOT_ALLOWED
+            raise RequestError(status, "MethodNotAllowed", f"{endpoint.label} is read-only", allow_header)
+        if not is_http:
+            s3.check_parameters(query, is_listing=not path)
+            if not path:
+                return await self._send_bucket(exchange, query)
+        file = await exchange.query_manifest(partial(find_target, self._reader.manifest, os.fsencode(path)))
+        if file is None or (file.is_directory and not is_http):
+            raise RequestError(HTTPStatus.NOT_FOUND, "NoSuchKey", f"{endpoint.label} has no file {path!r}")
+        if not file.is_directory:
+            await self._send_file(exchange, file, has_ranges=request.method == "GET" or not is_http)
+        elif raw_path.endswith("/"):
+            index = await exchange.call_in_thread(partial(self._create_index, file))
+            await exchange.send_response(web.Response(body=index, content_type="text/html", charset="utf-8"))
+        else:
+            headers = {"Location": f"{raw_path}/"}
+            await exchange.send_response(web.Response(status=HTTPStatus.MOVED_PERMANENTLY, headers=headers))
+
+    async def _send_bucket(self, exchange: Exchange, query: dict[str, str]) -> None:
+        response = web.Response(headers={"x-amz-bucket-region": REGION}, content_type="application/xml")
+        if exchange.request.method == "GET":
+            arguments = self._reader, self._endpoint.bucket, query
+            response.body = await exchange.call_in_thread(partial(s3.create_bucket_document, *arguments))
+        await exchange.send_response(response)
+
+    def _create_index(self, directory: File) -> bytes:
+        """fsspec and rclone list a directory through the links of this page."""
+        links = (
+            f'<a href="{quote(name)}">{html.escape(name.decode(errors="replace"))}</a><br>\n'
+            for name, _ in iterate_children(self._reader.manifest, directory)
+        )
+        return f"<!DOCTYPE html>\n{''.join(links)}".encode()
+
+    async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
+        request, size = exchange.request, file.entry.size
+        validators = create_validators(self._reader.manifest_digest, file)
+        status, headers = evaluate_preconditions(request, validators), validators.create_headers()
+        if status == HTTPStatus.PRECONDITION_FAILED:
+            raise RequestError(status, "PreconditionFailed", "If-Match or If-Unmodified-Since is false")
+        if status == HTTPStatus.NOT_MODIFIED:
+            return await exchange.send_response(web.Response(status=status, headers=headers))
+        offsets = select_range(request, validators, size) if has_ranges else None
+        is_open_ended = offsets is None or request.headers["Range"].endswith("-")
+        if offsets is None:
+            offsets = range(size)
+        elif offsets:
+            status = HTTPStatus.PARTIAL_CONTENT
+            headers["Content-Range"] = f"bytes {offsets.start}-{offsets[-1]}/{size}"
+        else:
+            status, message = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE, f"the file has {size} bytes"
+            raise RequestError(status, "InvalidRange", message, {"Content-Range": f"bytes */{size}"})
+        response = web.StreamResponse(status=status, headers=headers | {"Accept-Ranges": "bytes"})
+        response.content_type, response.content_length = "application/octet-stream", len(offsets)
+        if request.method == "HEAD":
+            return await exchange.send_response(response)
+        if PIECE_BYTES < len(offsets) <= (MAX_OPEN_ENDED_HINT_BYTES if is_open_ended else size):
+            with contextlib.suppress(PinchError):  # The first read fails too.
+                self._reader.send_hints([(file, offsets.start, len(offsets))], is_certain=True)
+        await exchange.send_file(response, file, offsets)
+
+
+async def send_error(exchange: Exchange, error: RequestError) -> None:
+    """Raise ConnectionAbortedError if the response has begun."""
+    if exchange.response is not None:
+        raise ConnectionAbortedError
+    body = error.encode_document()
+    response = web.Response(status=error.status, headers=error.headers, body=body, content_type="text/xml")
+    if exchange.request.body_exists:  # After `Expect: 100-continue`, the client does not send that body.
+        response.force_close()
+    await exchange.send_response(response)
