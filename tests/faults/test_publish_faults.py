@@ -40,7 +40,7 @@ def report_progress(step, done_bytes=1, total_bytes=0):
         os.kill(os.getpid(), signal.SIGKILL)
 
 batches.BATCH_PIECE_COUNT = 5
-publish._Publish._end_publish = lambda self: report_progress("committed")
+publish.RegistrationClient.end_publish = lambda self: report_progress("committed")
 publish.publish_directory(
     load_client_config(), pathlib.Path(source), name, process_count=2, report_progress=report_progress
 )

@@ -186,7 +186,9 @@ def test_append_waits_for_the_repair_after_a_forced_removal(create_cluster, monk
         client = Mock(send_request=send_with_long_timeout, addresses=metadata.addresses)
         return await wait_for_inherited_chunks(client, *arguments[:-1], 3, **keywords)
 
-    monkeypatch.setattr("pinch.tools.publisher.publish.wait_for_inherited_chunks", wait_with_short_timeout)
+    monkeypatch.setattr(
+        "pinch.tools.publisher.confirmation.wait_for_inherited_chunks", wait_with_short_timeout
+    )
     cluster = create_cluster(3, repair_bytes_per_second=100)
     cluster.publish_files(create_random_files(60, 5000, 0), "study")
     cluster.kill_nodes("storage-2")

@@ -14,7 +14,8 @@ import s3fs
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.tools.publisher import batches
-from pinch.tools.publisher.publish import PublishOptions, publish_source
+from pinch.tools.publisher.options import PublishOptions
+from pinch.tools.publisher.publish import publish_source
 from pinch.tools.publisher.remote.source import RemoteSource
 from tests.support.cluster import call_at_step, create_dataset_name, run_pinch
 from tests.support.object_store import create_client_environment, run_minio, run_proxy, serve_in_thread

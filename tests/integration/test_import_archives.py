@@ -19,7 +19,8 @@ import pytest
 
 from pinch.common.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
-from pinch.tools.publisher.publish import PublishOptions, publish_source
+from pinch.tools.publisher.options import PublishOptions
+from pinch.tools.publisher.publish import publish_source
 from pinch.tools.publisher.remote.source import RemoteSource
 from tests.integration.test_export_versions import assert_refused
 from tests.integration.test_import_sources import DATA, import_url

@@ -16,7 +16,8 @@ import fsspec
 import pytest
 
 from pinch.common.errors import UsageError
-from pinch.tools.publisher.publish import PublishOptions, publish_source
+from pinch.tools.publisher.options import PublishOptions
+from pinch.tools.publisher.publish import publish_source
 from pinch.tools.publisher.remote.source import RemoteSource
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.object_store import create_client_environment, serve_in_thread

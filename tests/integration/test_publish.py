@@ -343,7 +343,7 @@ def test_killed_publish_does_not_claim_another_commands_version(cluster, tmp_pat
         """As if the process had been killed."""
 
     with monkeypatch.context() as patches, pytest.raises(ZeroDivisionError):
-        patches.setattr(publish._Publish, "_end_publish", stay_registered)
+        patches.setattr(publish.RegistrationClient, "end_publish", stay_registered)
         cluster.publish_directory(staging, name, check_commit=lambda: 1 / 0)
     cluster.publish_directory(source, name)
     shutil.rmtree(staging)

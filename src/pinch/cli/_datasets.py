@@ -17,7 +17,7 @@ from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.datasets.fetcher import ChunkFetcher, open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
-from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS
+from pinch.tools.publisher.options import DEFAULT_TIMEOUT_SECONDS
 from pinch.tools.publisher.transfer import ProgressCallback
 from pinch.worker.ipc.enclosing_run import PinnedReference, find_enclosing_run
 

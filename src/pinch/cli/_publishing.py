@@ -17,8 +17,9 @@ from pinch.common.system.interruption import interrupt_on_sigterm
 from pinch.common.system.notices import print_notice
 from pinch.model.names import format_size
 from pinch.model.protocol import MAX_MESSAGE_CHARACTERS
+from pinch.tools.publisher.options import PublishOptions, PublishResult
 from pinch.tools.publisher.path_filter import PathFilter
-from pinch.tools.publisher.publish import PublishOptions, PublishResult, publish_source
+from pinch.tools.publisher.publish import publish_source
 from pinch.tools.publisher.source import Source
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
 

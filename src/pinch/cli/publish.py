@@ -28,8 +28,8 @@ from pinch.model.names import parse_reference
 from pinch.tools.cluster.administration import parse_dataset_name
 from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.local_source import EmptySource, LocalSource
+from pinch.tools.publisher.options import PublishOptions
 from pinch.tools.publisher.output_deletions import DeletionChecker
-from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.source import Source
 from pinch.tools.publisher.virtual_datasets import check_published_output
 from pinch.worker.ipc.enclosing_run import pin_reference

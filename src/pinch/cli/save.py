@@ -21,7 +21,7 @@ from pinch.common.transport.tokens import read_token_subject
 from pinch.model.protocol import Provenance
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.publisher.derivation import parse_version_path
-from pinch.tools.publisher.publish import PublishOptions
+from pinch.tools.publisher.options import PublishOptions
 from pinch.tools.saving.preparation import OutsideChangesError, check_source, prepare_save
 from pinch.tools.saving.provenance import describe_writer
 from pinch.tools.saving.run_directory import open_run_directory

@@ -18,7 +18,7 @@ from pinch.common.transport.client import MetadataClient
 from pinch.model.studies import MAX_DISCARD_COUNT, Study, Task, TaskState
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.publisher.local_source import EmptySource
-from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS, PublishOptions
+from pinch.tools.publisher.options import DEFAULT_TIMEOUT_SECONDS, PublishOptions
 from pinch.tools.studies.commit import CommitOptions, StudyWriter, prepare_commit
 from pinch.tools.studies.dependencies import find_stale_tasks
 from pinch.tools.studies.results import fetch_study, load_latest_inputs

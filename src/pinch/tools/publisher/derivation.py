@@ -52,8 +52,6 @@ def parse_version_path(text: str, option: str) -> bytes:
 class DerivedManifestWriter(ManifestWriter, abc.ABC):
     """Keeps the source's items, so that they can be merged into any number of successive bases."""
 
-    time_ns = 0  # The mtime of the directories that the last derivation changed.
-
     async def select_edits(
         self, base: VersionTree | None, find_tree: Callable[[str], VersionTree | None]
     ) -> None:
@@ -64,8 +62,7 @@ class DerivedManifestWriter(ManifestWriter, abc.ABC):
         """`base` is None if the dataset has no version."""
 
     @abc.abstractmethod
-    def is_inherited(self, path: bytes) -> bool:
-        """Return whether the base's file at `path` is also in the derived version."""
+    def is_inherited(self, path: bytes) -> bool: ...
 
 
 class ManifestEditor(DerivedManifestWriter):

@@ -29,6 +29,8 @@ class ManifestSummary(NamedTuple):
 
 
 class ManifestWriter:
+    time_ns = 0  # The mtime of the directories that the last derivation changed.
+
     def __init__(self, database: sqlite3.Connection, directory: bytes = b"") -> None:
         """`directory` is the path of the source's root in the version."""
         self._directory = directory
@@ -42,6 +44,10 @@ class ManifestWriter:
 
     def get_version_path(self, source_path: bytes) -> bytes:
         return join_path(self._directory, source_path) if source_path else self._directory
+
+    def is_inherited(self, path: bytes) -> bool:
+        """Return whether the base's file at `path` is also in the new version."""
+        return False
 
     def add_piece(self, piece: Piece, content: bytes) -> None:
         """`content` is the piece's digest, or its data if it is inline."""

@@ -14,8 +14,8 @@ T = TypeVar("T")
 
 class VersionClient:
     def __init__(self, metadata: MetadataClient, dataset_name: str, timeout_seconds: float) -> None:
-        self._metadata = metadata
-        self._dataset_name = dataset_name
+        self.metadata = metadata
+        self.dataset_name = dataset_name
         self._timeout_seconds = timeout_seconds
         self._versions: list[Version] = []
 
@@ -23,9 +23,9 @@ class VersionClient:
         """Return all versions in order. Only new ones are transferred, unless one was deleted."""
         known = self._versions
         try:
-            body = await self._metadata.send_request(
+            body = await self.metadata.send_request(
                 "GET",
-                f"/v1/datasets/{self._dataset_name}/versions",
+                f"/v1/datasets/{self.dataset_name}/versions",
                 query={"count": len(known), "digest": hash_versions(known)},
                 retry_seconds=self._timeout_seconds,
             )
@@ -50,17 +50,17 @@ class VersionClient:
         if name.isdigit() and len(name) < 19:
             number = int(name)
         else:
-            reference = f"{self._dataset_name}@{name}"
-            number = (await resolve_version(self._metadata, reference, self._timeout_seconds)).number
+            reference = f"{self.dataset_name}@{name}"
+            number = (await resolve_version(self.metadata, reference, self._timeout_seconds)).number
         if version := next((version for version in versions if version.number == number), None):
             return version
-        raise NotFoundError(f"the version {self._dataset_name}@{name} does not exist")
+        raise NotFoundError(f"the version {self.dataset_name}@{name} does not exist")
 
     async def acquire_lease(self, registration_path: str, lease_seconds: float) -> None:
         """Wait until the replica holds back other publishers, until the commit or for lease_seconds."""
         is_granted = False
         while not is_granted:
-            body = await self._metadata.send_request(
+            body = await self.metadata.send_request(
                 "GET",
                 f"{registration_path}/lease",
                 query={"lease_ms": int(1000 * lease_seconds)},
