@@ -18,8 +18,7 @@ from pinch.worker.lookahead.engine import Lookahead
 from pinch.worker.lookahead.files import FileFinder
 from pinch.worker.lookahead.processes import RunProcesses
 
-SEARCH_SECONDS_PER_MISS = 10  # So that the machine's speed does not decide how far a search gets.
-MAX_SLICE_COUNT = 100
+MISS_SECONDS = 0.02
 GRID_SHAPE, CHUNK_SHAPE = (4096, 2048, 1024), (64, 64, 32)
 GRID = GridTarget(
     "volume.h5",
@@ -92,7 +91,9 @@ def run_loop(source, file_sizes=None, locate_reads=lambda reads: [], list_file_c
     """A read misses unless each of its blocks has been read before, or is in a current forecast."""
     sizes = {"signal.bin": 1 << 30, "volume.h5": 1 << 32} | (file_sizes or {})
     pages = Pages(sizes)
-    lookahead, finder = Lookahead(RunProcesses(os.getpid()), pages, list_file_columns), FileFinder(pages)
+    # Its clock stands still, so that the machine's speed does not decide how far a search gets.
+    lookahead = Lookahead(RunProcesses(os.getpid()), pages, list_file_columns, get_cpu_seconds=float)
+    finder = FileFinder(pages)
     read_blocks, forecast_blocks, read_count, miss_count = set(), set(), 0, 0
     forecasts = {}
     command = [sys.executable, "-c", PROLOGUE + textwrap.dedent(source)]
@@ -118,10 +119,8 @@ def run_loop(source, file_sizes=None, locate_reads=lambda reads: [], list_file_c
                 finder.find_files([path])[0].ordinal,
             )
             reads = lookahead.filter_reads([read])
-            lookahead.add_reads(
-                reads, locate_cells(reads) if cell else locate_reads(reads), SEARCH_SECONDS_PER_MISS
-            )
-            for _ in range(MAX_SLICE_COUNT):
+            lookahead.add_reads(reads, locate_cells(reads) if cell else locate_reads(reads), MISS_SECONDS)
+            while True:
                 lookahead.advance_search()
                 for forecast in lookahead.iterate_forecasts():
                     for forecast_id in forecast.replaced_ids:

@@ -67,14 +67,16 @@ class IndexPredictor:
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
         scheduler = self._scheduler
-        # A reader copies a block of the disk tier without a request if the page cache has it.
-        is_loaded = read.is_on_disk and scheduler.request_count > 0
-        is_missed = read.is_absent or is_loaded or (read.is_costly and not own_plans)
-        is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
-        self._queue_read(access, is_predicted, is_missed)
         # A guess may have fetched the start of a run, and the rest of it still misses.
         run = self._history.run
         is_jump = run.access_count == 1 or (run.start > 0 and run.length < MIN_SCAN_BYTES)
+        # Without a request, the reader has copied the block: from the page cache, if it is in the disk tier.
+        is_late = scheduler.request_count > 0 and (
+            read.is_on_disk or (is_jump and not (own_plans or read.is_cached))
+        )
+        is_missed = read.is_absent or is_late or (read.is_costly and not own_plans)
+        is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
+        self._queue_read(access, is_predicted, is_missed)
         if is_missed and is_jump:
             self._miss_index = scheduler.access_index
         for plan in own_plans:

@@ -71,50 +71,6 @@ def match_pattern(batch: Batch, space: Space, pattern: Pattern) -> Iterator[Cand
             yield Candidate(bits, Column(sequence, AxisMap(space, pattern.axis)), pairs, pattern.step_bits)
 
 
-def match_rows(batch: Batch, space: Space, steps: list[Step]) -> Iterator[Candidate]:
-    """Indexes of rows need no fitted map, so the first two steps of a loop can identify them."""
-    for axis in range(len(space.sizes)):
-        starts, stops = np.array([step.box[axis] for step in steps], np.float64).T[..., None]
-        for scale in filter(None, space.list_scales(axis) if starts[-1] != starts[-2] else ()):
-            lows, highs = (starts - space.tolerance + 1) / scale, (starts + space.tolerance) / scale
-            # The number of possible values is about the value itself, since small ones are common.
-            step_bits = np.log2(2 + starts[:, 0] / max(scale, space.tolerance))
-            masks = [(batch.values >= lows[row]) & (batch.values < highs[row]) for row in (-2, -1)]
-            for container in batch.find_containers(masks)[:NEIGHBOR_COUNT] if masks[1].any() else ():
-                sequence = container.rebase(container.bounds.start)
-                values = sequence.read_values(sequence.bounds[:RECENT_STEP_COUNT][:-1])
-                pairs = pair_first_values(
-                    (values >= lows) & (values < highs), (values >= lows) & (values < stops / scale)
-                )
-                bits = float(sum(step_bits[row] for _, row in pairs))
-                if len(pairs) > 1 and bits + LOOP_START_BITS >= MIN_CONTAINER_BITS:
-                    yield Candidate(
-                        bits + LOOP_START_BITS,
-                        Column(sequence, AxisMap(space, axis)),
-                        [(index, steps[row]) for index, row in pairs],
-                        bits / len(pairs),
-                    )
-
-
-def pair_first_values(is_start: Array, is_inside: Array) -> list[tuple[int, int]]:
-    """Return (column, row) pairs if the last steps (rows) are those of the first values (columns), in order.
-
-    Adjacent ranges join into one step, so the values inside a step are passed.
-    """
-    row_count, column_count = is_start.shape
-    if not (column_count and is_start[:, 0].any()):
-        return []
-    pairs, column = [], 0
-    for row in range(int(is_start[:, 0].argmax()), row_count):
-        if column == column_count or not is_start[row, column]:
-            return []
-        pairs.append((column, row))
-        column += 1
-        while column < column_count and is_inside[row, column]:
-            column += 1
-    return pairs
-
-
 def match_known_map(batch: Batch, history: StepHistory, miss: Step, previous: Cursor) -> Iterator[Candidate]:
     """A loop that restarts with other values has the same map, so one step can identify them."""
     old_sequence, axis_map, rule = previous.columns[0]

@@ -7,7 +7,7 @@ search for raw arrays, and ignores what has been freed.
 import functools
 import itertools
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 
 import numpy as np
 
@@ -16,19 +16,22 @@ from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, find_pointe
 from pinch.worker.lookahead.objects import (
     INTERNED,
     MAX_INTEGER,
+    MAX_REFERENCE_COUNT,
     OB_SIZE,
-    OB_TYPE,
     STR_STATE,
     Kind,
     Type,
     get_object_type,
     get_type,
+    get_type_signature,
     iterate_fields,
+    list_dictionary_columns,
 )
 from pinch.worker.lookahead.raw_arrays import MIN_POSITION, VALUE_RANGES, mark_plausible_values
 from pinch.worker.lookahead.sequences import BATCH_COST, POINTER, Content, Encoding, Run, Sequence
 
 HEADER_WORD_COUNT = 8
+HEADER_OFFSETS = WORD_BYTES * np.arange(HEADER_WORD_COUNT)
 MIN_LENGTH = 6
 MIN_TUPLE_LENGTH = 48  # Most shorter tuples are the names and constants of functions.
 MIN_MASK_LENGTH, MAX_MASK_LENGTH = 16, 1 << 16
@@ -37,19 +40,18 @@ OWN_SAMPLE_COUNT = 11  # Of records, so that a field with two values has both.
 MAX_COLUMN_COUNT = 16
 MAX_ITEM_BYTES = 2048
 MAX_RECORD_BYTES = 128
-MAX_REFERENCE_COUNT = 1 << 16
 MAX_REJECTED_COUNT = 1 << 12
-DK_LOG2_SIZE, DK_NENTRIES, DK_INDICES = 8, 24, 32  # Byte offsets in PyDictKeysObject.
 DESCRIPTOR_CODES = 24  # The offset in PyArray_Descr of its kind, type and byte order characters.
 INTEGER_CODES, FLOAT_CODES = "hHiIlLqQ", "fd"
 DIGIT = re.compile(rb"\d")
 
 IterateColumns = Callable[[Sequence], Iterator[Sequence]]
+Objects = range | list[int]  # A segment that is scanned for headers, or the addresses of known objects.
 
 
 def iterate_containers(
     memory: ProcessMemory,
-    segment: range,
+    objects: Objects,
     iterate_columns: IterateColumns | None = None,
     min_length: int = MIN_LENGTH,
     has_dictionaries: bool = False,
@@ -59,15 +61,25 @@ def iterate_containers(
 
     `only_type` is the address of the containers' type, or 0 for any.
     """
-    words = read_segment(memory, segment)
-    starts = find_headers(words, min_length)
+    if isinstance(objects, range):
+        words = read_segment(memory, objects)
+        starts = find_headers(words, min_length)
+    else:
+        words = memory.load_words(np.array(objects)[:, None] + HEADER_OFFSETS).ravel()
+        starts = HEADER_WORD_COUNT * np.flatnonzero(words[2::HEADER_WORD_COUNT] >= min_length)
+
+    def get_address(start: int) -> int:
+        if isinstance(objects, range):
+            return objects.start + start * WORD_BYTES
+        return objects[start // HEADER_WORD_COUNT]
+
     if only_type and not len(starts := starts[words[starts + 1] == only_type]):
         return
     third, fourth, fifth, sixth = (words[starts + offset] for offset in range(2, 6))
     is_array = (sixth - fifth == WORD_BYTES * fourth) & (fourth >= 1) & (fourth <= 2)
     for start in starts[is_array].tolist():
         yield from iterate_array_columns(
-            memory, segment.start + start * WORD_BYTES, words[start:][:HEADER_WORD_COUNT].tolist(), min_length
+            memory, get_address(start), words[start:][:HEADER_WORD_COUNT].tolist(), min_length
         )
     # A set has its counts of filled and of used entries, its table's size less 1, and its table.
     is_set = (fourth >= MIN_TUPLE_LENGTH) & (third >= fourth) & (fifth > third) & (fifth & (fifth + 1) == 0)
@@ -75,9 +87,7 @@ def iterate_containers(
         size, table = words[start + 4 :][:2].tolist()
         keys, hashes = memory.read_bytes(table, 2 * WORD_BYTES * (size + 1)).view(np.int64).reshape(-1, 2).T
         if len(numbers := hashes[(keys != 0) & (hashes >= 0) & (hashes < MAX_INTEGER)]) >= MIN_TUPLE_LENGTH:
-            yield Sequence.from_array(
-                memory, numbers, segment.start + start * WORD_BYTES
-            )  # An int is its hash.
+            yield Sequence.from_array(memory, numbers, get_address(start))  # An int is its hash.
     # A list has a capacity of up to twice its length, a tuple has its items, and a dictionary its keys.
     is_list = (fifth >= third) & (fifth <= 2 * third + MIN_LENGTH) & find_pointers(fourth)
     has_pointer = find_pointers(fifth) & (third >= MIN_TUPLE_LENGTH)
@@ -85,7 +95,7 @@ def iterate_containers(
         (third >> 32 == 0) & (is_list | has_pointer & (has_dictionaries or find_pointers(fourth)))
     ]
     for start, type_address in zip(starts.tolist(), words[starts + 1].tolist(), strict=True):
-        object_type, address = get_type(memory, type_address), segment.start + start * WORD_BYTES
+        object_type, address = get_type(memory, type_address), get_address(start)
         if object_type is not None and (has_dictionaries or object_type.kind is not Kind.DICT):
             for pointers in iterate_pointers(memory, address, object_type, words[start + 2 :][:3].tolist()):
                 yield from (iterate_columns or iterate_object_columns)(pointers)
@@ -102,21 +112,17 @@ def iterate_pointers(
     elif object_type.kind is Kind.TUPLE:
         addresses = [address + object_type.offsets.start]
     elif object_type.kind is Kind.DICT:
-        _, index_bits, has_string_keys = memory.load_word(keys + DK_LOG2_SIZE).to_bytes(WORD_BYTES, "little")[
-            :3
-        ]
-        stride = (2 if has_string_keys else 3) * WORD_BYTES  # Other entries start with a hash.
-        length = max(memory.load_word(keys + DK_NENTRIES) % (1 << 32), 1)
-        entry_stop = keys + DK_INDICES + (1 << index_bits % 32) + stride
-        addresses = [entry_stop - 2 * WORD_BYTES, entry_stop - WORD_BYTES]
+        columns = list_dictionary_columns(memory, keys)
+        addresses, stride, length = [column.start for column in columns], columns[0].step, len(columns[0])
     return (Sequence(memory, start, stride, Encoding(POINTER), range(length), address) for start in addresses)
 
 
 def iterate_own_columns(sequence: Sequence) -> Iterator[Sequence]:
     """Return each column of the container that `sequence` is a column of."""
-    header = range(sequence.owner_address, sequence.owner_address + 2 * WORD_BYTES)
     iterate_columns = functools.partial(iterate_object_columns, sample_count=OWN_SAMPLE_COUNT)
-    return iterate_containers(sequence.memory, header, iterate_columns, has_dictionaries=True)
+    return iterate_containers(
+        sequence.memory, [sequence.owner_address], iterate_columns, has_dictionaries=True
+    )
 
 
 def read_segment(memory: ProcessMemory, segment: range) -> Array:
@@ -198,12 +204,12 @@ def iterate_record_columns(records: Sequence) -> Iterator[Sequence]:
                 yield records._replace(address=records.address + offset, encoding=Encoding(dtype))
 
 
-def iterate_object_fields(type_address: int, pointers: Sequence) -> Iterator[Sequence]:
-    """Yield each field of the items that points to an object of the type at `type_address`."""
+def iterate_object_fields(signature: Hashable, pointers: Sequence) -> Iterator[Sequence]:
+    """Yield each field of the items that points to an object whose type has `signature`."""
     # An executor deletes its tasks from the front.
     samples = [pointers.memory.load_word(pointers.get_address(index)) for index in pointers.bounds[-3:]]
-    for field, address in iterate_fields(pointers.memory, samples, leaf_type=type_address):
-        if pointers.memory.load_word(address + OB_TYPE) == type_address:
+    for field, address in iterate_fields(pointers.memory, samples, leaf_type=signature):
+        if get_type_signature(pointers.memory, address) == signature:
             yield pointers._replace(encoding=Encoding(POINTER, Content.VALUE, field))
 
 

@@ -1,6 +1,7 @@
 """Follows the steps in each space, decides when memory is searched, and collects the cursors' forecasts."""
 
 import contextlib
+import functools
 import itertools
 import math
 import posixpath
@@ -19,6 +20,7 @@ from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.files import FileSpace, PageSource
 from pinch.worker.lookahead.forecast_filter import ForecastFilter
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
+from pinch.worker.lookahead.loops import list_loop_sequences
 from pinch.worker.lookahead.members import find_member_index
 from pinch.worker.lookahead.memory import get_cached_page
 from pinch.worker.lookahead.nesting import search_outer_loop
@@ -35,6 +37,7 @@ from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
 from pinch.worker.lookahead.sequences import Batch, create_batches
 from pinch.worker.lookahead.spaces import JoinedSpace, Space, get_joined_key
+from pinch.worker.lookahead.stacks import LoopIndexes, find_main_stack, read_loop_indexes
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, Step, StepHistory, Visit
 from pinch.worker.lookahead.tracks import Track
 
@@ -96,7 +99,9 @@ class Lookahead:
         processes: RunProcesses,
         pages: PageSource,
         list_file_columns: Callable[[], Iterable[Column]] = tuple,
+        get_cpu_seconds: Callable[[], float] = time.thread_time,
     ) -> None:
+        self._get_cpu_seconds = get_cpu_seconds
         self._refinement: Iterator[None] | None = None
         self._processes = processes
         self._locator = Locator(pages, processes.get_pid)
@@ -106,6 +111,9 @@ class Lookahead:
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
         self._tentative_track: Track | None = None
+        self._unconfirmed_cursor: tuple[Cursor, int] | None = (
+            None  # The newest, with its first count of steps.
+        )
         self._passes: dict[PassKind, Pass] = {}  # Those that are running.
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
         self._budget = SearchBudget()
@@ -114,8 +122,7 @@ class Lookahead:
     @property
     def has_work(self) -> bool:
         return bool(
-            self._changed_tracks
-            or (self._budget.has_credit and (self._refinement or self._choose_pass_kind()))
+            self._changed_tracks or (self._budget.has_credit and self._refinement) or self._choose_pass_kind()
         )
 
     def is_following(self, target: Target) -> bool:
@@ -137,9 +144,26 @@ class Lookahead:
     ) -> None:
         """`locations` are what `reads` touch in arrays. `miss_seconds` is the cost of one miss."""
         get_cached_page.cache_clear()
-        self._add_visits(self._locator.locate_reads(reads, locations))
+        loop_indexes = self._read_loop_indexes(reads)
+        self._add_visits(self._locator.locate_reads(reads, locations, loop_indexes))
+        if (item := self._unconfirmed_cursor) and item[0].step_count > item[1]:
+            self._unconfirmed_cursor = None
+            self._budget.confirm_result()
         has_new_step = any(track.needs_cursor for track in self._unchecked_tracks)
         self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
+
+    def _read_loop_indexes(self, reads: list[Read]) -> dict[int, LoopIndexes]:
+        """Return the loops' positions by the `id` of each stream's last miss, which is probably pending."""
+        start_time = self._get_cpu_seconds()
+        misses = {read.stream: read for read in reads if read.is_missed}.values()
+        pids = {id(read): self._processes.get_pid(read.stream) for read in misses if self._budget.may_borrow}
+        indexes = {}
+        for pid in set(pids.values()):
+            memory = self._processes.get_memory(pid)
+            self._budget.has_stacks = bool(memory and find_main_stack(memory))
+            indexes[pid] = read_loop_indexes(memory) if memory else {}
+        self._budget.charge_time(self._get_cpu_seconds() - start_time)
+        return {key: indexes[pid] for key, pid in pids.items()}
 
     def _add_visits(self, visits: Iterable[tuple[Space, Visit]]) -> None:
         explained_numbers: dict[int, int] = {}  # Of the last read in each stream.
@@ -167,17 +191,17 @@ class Lookahead:
 
     def advance_search(self) -> None:
         """Look for new misses where sequences are known to be, and then search for one slice of time."""
-        start_time = time.thread_time()
+        start_time = self._get_cpu_seconds()
         with contextlib.suppress(*self.ignored_errors):
             self._check_misses()
         with contextlib.suppress(*self.ignored_errors):
             if self._budget.has_credit and self._refinement:
-                deadline = time.thread_time() + SLICE_SECONDS
-                if not any(time.thread_time() > deadline for _ in self._refinement):
+                deadline = self._get_cpu_seconds() + SLICE_SECONDS
+                if not any(self._get_cpu_seconds() > deadline for _ in self._refinement):
                     self._refinement = None
-            elif self._budget.has_credit and (kind := self._choose_pass_kind()):
+            elif kind := self._choose_pass_kind():
                 self._run_slice(kind)
-        self._budget.charge_time(time.thread_time() - start_time)
+        self._budget.charge_time(self._get_cpu_seconds() - start_time)
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
         changed_tracks, self._changed_tracks = self._changed_tracks, {}
@@ -243,21 +267,21 @@ class Lookahead:
     def _check_misses(self) -> None:
         tracks = [track for track in self._unchecked_tracks if track.needs_cursor]
         self._unchecked_tracks.clear()
-        unsearched = (track for track in tracks if track.history.space.kind not in self._searched_kinds)
-        if new_kinds := {track.history.space.kind for track in unsearched if track.can_search}:
+        unsearched = (track for track in tracks if track.search_kind not in self._searched_kinds)
+        if new_kinds := {track.search_kind for track in unsearched if track.can_search}:
             self._searched_kinds.extend(new_kinds)
             self._budget.add_new_kind()
-        if not (tracks and self._budget.start_check()):
+        if not (tracks and self._budget.may_borrow):
             return
         groups: dict[int, list[Track]] = {}  # By the process that has missed.
         for track in self._list_searched_tracks():
             if track.miss and track in tracks:
                 groups.setdefault(track.miss.pid, []).append(track)
-        for pid, group in groups.items():
+        for pid, group in groups.items() if groups and self._budget.start_check() else ():
             restarted = [track for track in group if track.previous]
-            memories = self._processes.list_memories(pid) if restarted else []
-            if self._match_batches(group, self._iterate_followed_batches(group)):
+            if self._match_loops(group) or self._match_batches(group, self._iterate_followed_batches(group)):
                 continue
+            memories = self._processes.list_memories(pid) if restarted else []
             if not (
                 memories and self._match_batches(restarted, self._search.iterate_recent_batches(memories))
             ):
@@ -281,23 +305,26 @@ class Lookahead:
         )
 
     def _choose_pass_kind(self) -> PassKind | None:
-        """The first pass need not wait for a pattern, since its containers are retained."""
+        """A pass whose containers are retained need not wait for a pattern."""
         kinds = [kind for kind in PassKind if kind in self._passes or self._budget.is_pass_due(kind)]
-        if not (kinds and (tracks := self._list_searched_tracks())):
+        kind = next(filter(self._budget.may_continue_pass, kinds), None)
+        if not (kind and (tracks := self._list_searched_tracks())):
             return None
-        is_first = PassKind.CONTAINERS in self._passes or self._budget.is_first_pass
-        return kinds[0] if is_first or any(track.can_match for track in tracks) else None
+        is_retained = kind is (PassKind.REACHABLE if self._budget.has_stacks else PassKind.CONTAINERS)
+        return kind if is_retained or any(track.can_match for track in tracks) else None
 
     def _run_slice(self, kind: PassKind) -> None:
         tracks = self._list_searched_tracks()
         if kind not in self._passes:
             self._budget.start_pass(kind)
             self._passes[kind] = self._run_pass(kind, tracks)
-        deadline = time.thread_time() + SLICE_SECONDS
+        deadline = self._get_cpu_seconds() + SLICE_SECONDS
         for batch in self._passes[kind]:
-            if (batch and self._match_batches(tracks, [batch])) or time.thread_time() > deadline:
+            if (batch and self._match_batches(tracks, [batch])) or self._get_cpu_seconds() > deadline:
                 return
         del self._passes[kind]
+        if kind is PassKind.REACHABLE:
+            self._match_loops([track for track in tracks if track.needs_cursor])
 
     def _run_pass(self, kind: PassKind, tracks: list[Track]) -> Pass:
         """A track that the reader had left before the pass is searched again only after its next miss."""
@@ -307,8 +334,19 @@ class Lookahead:
             if track.miss and track.miss in misses and track.miss.read_number < misses[0].read_number:
                 track.miss = None
 
+    def _match_loops(self, tracks: list[Track]) -> bool:
+        list_sequences = functools.cache(
+            functools.partial(list_loop_sequences, self._search.reachable_sequences)
+        )
+        candidates: list[tuple[Track, Candidate]] = []
+        for track in tracks:
+            with contextlib.suppress(*self.ignored_errors):
+                candidates += [
+                    (track, candidate) for candidate in track.iterate_loop_candidates(list_sequences)
+                ]
+        return self._start_cursor(candidates)
+
     def _match_batches(self, tracks: list[Track], batches: Iterable[Batch]) -> bool:
-        """Start a cursor on the best candidate. Return whether it is useful."""
         candidates: list[tuple[Track, Candidate]] = []
         for batch in batches:
             for track in tracks:
@@ -317,6 +355,10 @@ class Lookahead:
                     self._match_member_index(track.history, batch)
             if any(candidate.is_restart for _, candidate in candidates):
                 break
+        return self._start_cursor(candidates)
+
+    def _start_cursor(self, candidates: list[tuple[Track, Candidate]]) -> bool:
+        """Start a cursor on the best candidate. Return whether it is useful."""
         candidates.sort(key=lambda item: item[1].rank, reverse=True)
         for track, candidate in candidates[:MAX_SEARCHED_TRACK_COUNT]:
             cursor = track.add_cursor(candidate)
@@ -329,10 +371,10 @@ class Lookahead:
                     other.add_model(cursor)
                 steps = [*(step for _, step in cursor.pairs), *cursor.other_steps]
                 self._settle_misses({step.stream: sys.maxsize for step in steps})
+                self._unconfirmed_cursor = cursor, cursor.step_count
+                self._budget.add_result()
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
-                is_conclusive = candidate.is_restart or len(candidate.pairs) > 1
-                self._budget.add_result(is_conclusive)
-                if is_conclusive:
+                if candidate.is_restart or len(candidate.pairs) > 1:
                     self._passes.clear()
                 return True
         return False

@@ -26,6 +26,7 @@ from pinch.worker.lookahead.files import (
 from pinch.worker.lookahead.members import MemberIndex
 from pinch.worker.lookahead.recent_files import RecentFiles
 from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, JoinedSpace, Space, get_volume
+from pinch.worker.lookahead.stacks import LoopIndexes
 from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, Visit
 
 SpaceType = TypeVar("SpaceType", bound=Space)
@@ -73,17 +74,25 @@ class Locator:
         self._spaces: OrderedDict[Hashable, Space] = OrderedDict()
         self._member_indexes: OrderedDict[str, MemberIndex] = OrderedDict()  # By path.
         self._recent_files = RecentFiles()
+        self._loop_indexes: OrderedDict[int, LoopIndexes] = OrderedDict()  # By the read's number.
         self._read_numbers = itertools.count()
         self._last_paths: dict[int, deque[str]] = {}  # By stream.
 
     def locate_reads(
-        self, reads: list[Read], locations: list[tuple[Read, Location]]
+        self, reads: list[Read], locations: list[tuple[Read, Location]], loop_indexes: dict[int, LoopIndexes]
     ) -> Iterator[tuple[Space, Visit]]:
-        """`locations` are what `reads` touch in the arrays that a file format's decoder knows."""
+        """`locations` are what `reads` touch in the arrays that a file format's decoder knows.
+
+        `loop_indexes` has those of some reads, by their `id`.
+        """
         read_locations: dict[int, list[Location]] = {}
         for read, location in locations:
             read_locations.setdefault(id(read), []).append(location)
         for read, number in zip(reads, self._read_numbers, strict=False):
+            if id(read) in loop_indexes:
+                touch_entry(self._loop_indexes, number, dict, SERIES_READ_COUNT).update(
+                    loop_indexes[id(read)]
+                )
             known = read_locations.get(id(read), [])
             is_metadata = read.length <= MAX_MINOR_BYTES and read.path.endswith(HDF5_SUFFIXES)
             if not known and read.file_size >= MIN_TARGET_BYTES and not is_metadata:
@@ -121,7 +130,16 @@ class Locator:
 
     def _create_visit(self, read: Read, number: int, box: Box) -> Visit:
         pid = self._get_pid(read.stream)
-        return Visit(box, read.stream, pid, read.path, read.is_missed, number, read.is_inferred)
+        return Visit(
+            box,
+            read.stream,
+            pid,
+            read.path,
+            read.is_missed,
+            number,
+            read.is_inferred,
+            self._loop_indexes.get(number),
+        )
 
     def _get_space(
         self, key: Hashable, create_space: Callable[..., SpaceType], *arguments: object

@@ -17,7 +17,7 @@ from pinch.worker.lookahead.steps import Step
 START, STOP = range(2)
 MAX_SAMPLE_COUNT = 512
 MIN_ESTIMATE_COUNT = 4
-MIN_OBSERVED_COUNT = 6
+MIN_OBSERVED_COUNT = MIN_KNOWN_SCALE_COUNT = 6
 MIN_INTERPOLATED_COUNT = 12
 OUTLIER_SHARE = 0.05
 OUTLIER_ROUND_COUNT = 3
@@ -67,8 +67,9 @@ def fit_line(values: Array, positions: Array) -> tuple[Array, Array]:
 
 
 class AxisMap:
-    def __init__(self, space: Space, axis: int, side: int = START) -> None:
-        """With `side` STOP, the values say where the steps end."""
+    def __init__(self, space: Space, axis: int, side: int = START, known_scale: float = 0) -> None:
+        """With `side` STOP, the values say where the steps end. `known_scale` is for the first samples."""
+        self._known_scale = known_scale
         self.side = side
         self.granule = 1
         self.space = space
@@ -112,7 +113,11 @@ class AxisMap:
         rows = rows[:-1] if self.side == STOP else rows  # The last step may be incomplete.
         values, next_values, starts, stops = np.array(rows, np.float64).T
         granule = get_granule(starts) if self.space.is_bytes else 1
+        if len(values) < MIN_ESTIMATE_COUNT:
+            granule = math.gcd(granule, get_granule(np.append(starts, stops)))
         scale, residuals = fit_line(values, starts)
+        if self._known_scale and len(values) < MIN_KNOWN_SCALE_COUNT:
+            scale, residuals = np.array(self._known_scale), starts - self._known_scale * values
         if np.ptp(residuals) < 1:  # Nothing is rounded, and a few starts may have a common divisor by chance.
             granule = math.gcd(granule, self.space.tolerance)
         self.granule = granule
@@ -120,7 +125,7 @@ class AxisMap:
         for _ in range(OUTLIER_ROUND_COUNT):
             errors = starts - scale * values
             errors = np.abs(errors - get_quantile(errors))
-            if (is_inlier := errors <= max(4 * get_quantile(errors), granule)).all():
+            if (is_inlier := errors <= max(4 * get_quantile(errors), granule)).all() or is_inlier.sum() < 2:
                 break
             scale, residuals = fit_line(values[is_inlier], starts[is_inlier])
         if np.ptp(residuals) <= 2 * max(granule, self.space.tolerance):  # The others matched by chance.

@@ -11,7 +11,7 @@ import re
 import struct
 import weakref
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import numpy as np
 
@@ -28,6 +28,7 @@ PAGE_STATE_SHIFT, RESIDENT_ANONYMOUS = 61, 0b100
 CACHED_PAGE_COUNT = 256
 # The entry of a device's page looks like an anonymous one's, and reading a register can have side effects.
 DEVICE_PATH = re.compile(rb"/dev/(?!shm/)|/sys/|anon_inode:|/dmabuf:")
+INTERPRETER_PATH = re.compile(rb"/(lib)?python3[^/]*$")
 
 
 class ProcessMemory:
@@ -47,22 +48,30 @@ class ProcessMemory:
         """False once the process has exited or replaced its program."""
         return bool(os.pread(self._pagemap_descriptor, WORD_BYTES, 0))
 
-    def iterate_regions(self) -> Iterator[range]:
-        """Yield the addresses of the private, writable mappings that have no file."""
+    def list_regions(self) -> list[range]:
+        """Return the addresses of the private, writable mappings that have no file."""
+        return [region for region, path in self._read_mappings() if not path]
+
+    def list_interpreter_regions(self) -> list[range]:
+        """Return the static data of CPython. The pages of it that have been written are anonymous."""
+        return [region for region, path in self._read_mappings() if INTERPRETER_PATH.search(path)]
+
+    def _read_mappings(self) -> list[tuple[range, bytes]]:
+        """Return the private, writable mappings with the paths of their files, and note those of devices."""
         lines = read_process_file(self.pid, "maps").splitlines()
         if not self.is_alive:  # Another process may have its ID.
-            return
+            return []
         regions = []
         device_bounds: list[int] = []
         for line in lines:
             addresses, permissions, _, _, inode, *path = line.split(maxsplit=5)
             bounds = (int(address, 16) for address in addresses.split(b"-"))
-            if inode == b"0" and permissions == b"rw-p":
-                regions.append(range(*bounds))
-            elif path and DEVICE_PATH.match(path[0]):
+            if path and DEVICE_PATH.match(path[0]):
                 device_bounds += bounds
+            elif permissions == b"rw-p":
+                regions.append((range(*bounds), b"".join(path) * (inode != b"0")))
         self._device_bounds = device_bounds
-        yield from regions
+        return regions
 
     def get_residency(self, address: int, page_count: int) -> Array:
         """Return whether each page from the one at `address` on is resident and anonymous."""

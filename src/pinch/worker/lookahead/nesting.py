@@ -6,8 +6,6 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-import numpy as np
-
 from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.candidates import Candidate
 from pinch.worker.lookahead.containers import (
@@ -17,11 +15,12 @@ from pinch.worker.lookahead.containers import (
 )
 from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory
-from pinch.worker.lookahead.objects import OB_TYPE, load_field
-from pinch.worker.lookahead.segments import list_segments
+from pinch.worker.lookahead.objects import get_type_signature, load_field
+from pinch.worker.lookahead.segments import list_object_groups
 from pinch.worker.lookahead.sequences import POINTER, Content, Sequence
 
 MAX_OUTER_LENGTH = 1 << 14
+MAX_TASK_COUNT = 1 << 10  # Among which the current task is sought.
 INNER_HEAD_LENGTH = 6
 MAX_SLICE_LENGTH = 64  # Readers of longer slices are too far apart to share a forecast.
 MAX_DISTANCE = 16  # In elements, between sequences that readers begin one after the other.
@@ -35,10 +34,9 @@ class OuterLoop:
         self._pointers = pointers
         self._next_index = index + 1
 
-    def find_index(self, inner: Sequence) -> int | None:
+    def find_index(self, inner: "InnerLoop") -> int | None:
         indexes = self._pointers.clip_indexes(self.index - MAX_DISTANCE, self._next_index + MAX_DISTANCE)
-        ranks = np.flatnonzero(load_owners(self._pointers, indexes) == inner.owner_address)
-        return indexes[ranks[0]] if len(ranks) else None
+        return find_inner_loop(self._pointers, indexes, inner)
 
     def note_start(self, index: int) -> None:
         self.index, self._next_index = max(self.index, index), max(self._next_index, index + 1)
@@ -48,9 +46,7 @@ class OuterLoop:
         indexes = self._pointers.clip_indexes(self._next_index, self.index + MAX_DISTANCE)
         for index, address in zip(indexes, load_owners(self._pointers, indexes).tolist(), strict=True):
             self._next_index = index + 1
-            others = iterate_containers(
-                self._pointers.memory, range(address, address + 2 * OB_TYPE), min_length=1
-            )
+            others = iterate_containers(self._pointers.memory, [address], min_length=1)
             matches = [other for other in others if other.encoding == model.encoding]
             if len(matches) > 1:  # A matrix, which the loop may read as one sequence.
                 matches = [other for other in matches if other.stride == model.stride]
@@ -82,6 +78,17 @@ def read_head(sequence: Sequence, length: int) -> list[float] | list[str]:
     return sequence.read_texts(indexes) if is_name else list(sequence.read_keys(indexes).tolist())
 
 
+def find_inner_loop(pointers: Sequence, indexes: range, loop: InnerLoop) -> int | None:
+    """A pool's worker has a copy of its task's sequence, so the elements are compared and not the address."""
+    owners: list[int] = load_owners(pointers, indexes).tolist()
+    length, encoding = len(loop.sequence.bounds), loop.sequence.encoding
+    for other in iterate_containers(pointers.memory, owners, min_length=length) if owners else ():
+        is_similar = (len(other.bounds), other.encoding) == (length, encoding)
+        if is_similar and read_head(other, INNER_HEAD_LENGTH) == loop.head:
+            return indexes[owners.index(other.owner_address)]
+    return None
+
+
 def find_slice(elements: list[Any], head: list[Any]) -> int | None:
     with contextlib.suppress(ValueError):
         index = elements.index(head[0])
@@ -110,11 +117,14 @@ def match_slices(container: Sequence, loops: deque[InnerLoop]) -> Candidate | No
 
 def match_pointers(pointers: Sequence, loops: deque[InnerLoop]) -> OuterLoop | None:
     """Return a loop in which the newest sequence follows an earlier one, or tasks that have been deleted."""
-    owners = load_owners(pointers, pointers.clip_indexes(0, MAX_OUTER_LENGTH))
-    *earlier, newest = (loop.sequence.owner_address for loop in loops)
-    indexes = np.flatnonzero(owners == newest).tolist()
-    is_match = len(indexes) == 1 and {0, *earlier} & set(owners[: indexes[0]][-MAX_DISTANCE:].tolist())
-    return OuterLoop(pointers, indexes[0]) if is_match else None
+    *earlier, newest = loops
+    if (index := find_inner_loop(pointers, pointers.clip_indexes(0, MAX_TASK_COUNT), newest)) is None:
+        return None
+    indexes = pointers.clip_indexes(index - MAX_DISTANCE, index)
+    is_match = not load_owners(pointers, indexes).all() or any(
+        find_inner_loop(pointers, indexes, loop) is not None for loop in earlier
+    )
+    return OuterLoop(pointers, index) if is_match else None
 
 
 def search_outer_loop(
@@ -122,11 +132,10 @@ def search_outer_loop(
 ) -> Iterator[OuterLoop | Candidate | None]:
     """Yield None between steps, and last a result. The caller appends to `loops` meanwhile."""
     inner = loops[-1].sequence
-    inner_type = inner.memory.load_word(inner.owner_address + OB_TYPE)
+    inner_type = get_type_signature(inner.memory, inner.owner_address)
 
     def iterate_columns(pointers: Sequence) -> Iterator[Sequence]:
-        if pointers.memory is inner.memory:
-            yield from iterate_object_fields(inner_type, pointers)
+        yield from iterate_object_fields(inner_type, pointers)
         if (
             len(inner.bounds) <= min(len(pointers.bounds) // 2, MAX_SLICE_LENGTH)
             and pointers.stride == WORD_BYTES
@@ -134,10 +143,8 @@ def search_outer_loop(
             yield from iterate_object_columns(pointers)
 
     for memory in memories:
-        for segment in (yield from list_segments(memory)).likely:
-            containers = iterate_containers(
-                memory, segment, iterate_columns, has_dictionaries=memory is inner.memory
-            )
+        for group in (yield from list_object_groups(memory)):
+            containers = iterate_containers(memory, group, iterate_columns, has_dictionaries=True)
             results = (
                 (match_pointers if other.encoding[:2] == (POINTER, Content.VALUE) else match_slices)(
                     other, loops

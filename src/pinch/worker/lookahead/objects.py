@@ -5,7 +5,7 @@ containers are searched for pointers, without knowledge of their layouts.
 """
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -17,6 +17,8 @@ from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, is_pointer
 # Byte offsets in PyObject, PyVarObject, PyListObject, PyDictObject and PyTypeObject.
 OB_TYPE, OB_SIZE, OB_ITEM = 8, 16, 24
 MA_KEYS = 32
+DK_LOG2_SIZE, DK_NENTRIES, DK_INDICES = 8, 24, 32  # In PyDictKeysObject.
+MAX_REFERENCE_COUNT = 1 << 16
 TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS = 32, 40, 168
 HAS_GC, IS_INT, IS_LIST, IS_TUPLE, IS_STR, IS_TYPE = 1 << 14, 1 << 24, 1 << 25, 1 << 26, 1 << 28, 1 << 31
 IS_DICT, HAS_MANAGED_DICT, IS_HEAP_TYPE = 1 << 29, 1 << 4, 1 << 9
@@ -89,6 +91,22 @@ def get_type(memory: ProcessMemory, address: int) -> Type | None:
 def get_object_type(memory: ProcessMemory, address: int) -> Type | None:
     type_address = memory.load_word(address + OB_TYPE)
     return get_type(memory, type_address) if is_pointer(type_address) else None
+
+
+def get_type_signature(memory: ProcessMemory, address: int) -> Hashable:
+    """Identify the type of the object at `address` in a way that holds in other processes too."""
+    type_address = memory.load_word(address + OB_TYPE)
+    return get_object_type(memory, address), memory.load_word(type_address + TP_BASICSIZE)
+
+
+def list_dictionary_columns(memory: ProcessMemory, keys: int) -> tuple[range, range]:
+    """Return the addresses of the pointers to keys and to values in the PyDictKeysObject at `keys`."""
+    _, index_bits, has_string_keys = memory.load_word(keys + DK_LOG2_SIZE).to_bytes(WORD_BYTES, "little")[:3]
+    stride = (2 if has_string_keys else 3) * WORD_BYTES  # Other entries start with a hash.
+    length = max(memory.load_word(keys + DK_NENTRIES) % (1 << 32), 1)
+    start = keys + DK_INDICES + (1 << index_bits % 32) + stride - 2 * WORD_BYTES
+    stop = start + length * stride
+    return range(start, stop, stride), range(start + WORD_BYTES, stop + WORD_BYTES, stride)
 
 
 def load_field(memory: ProcessMemory, pointers: Array, field: Field) -> Array:
@@ -164,16 +182,16 @@ def is_string(memory: ProcessMemory, address: int) -> bool:
 
 
 def iterate_fields(
-    memory: ProcessMemory, samples: list[int], depth: int = 0, leaf_type: int | None = None
+    memory: ProcessMemory, samples: list[int], depth: int = 0, leaf_type: Hashable = None
 ) -> Iterator[tuple[Field, int]]:
     """Yield each number, string or path that all objects at `samples` have, and its address in the first.
 
-    Objects whose type is at `leaf_type` are yielded too.
+    Objects whose type has the signature `leaf_type` are yielded too.
     """
     object_type = get_object_type(memory, samples[0])
     if any(get_object_type(memory, sample) != object_type for sample in samples[1:]):
         return
-    if memory.load_word(samples[0] + OB_TYPE) == leaf_type:
+    if leaf_type and get_type_signature(memory, samples[0]) == leaf_type:
         yield (), samples[0]
         return
     is_inner_list = depth > 0 and object_type is not None and object_type.kind is Kind.LIST

@@ -75,6 +75,11 @@ class RunProcesses:
         """Before the stream's first miss this is a guess, which admits no process to the run."""
         return touch_entry(self._pids, stream, lambda: read_pid(stream), MAX_STREAM_COUNT)
 
+    def get_memory(self, pid: int) -> ProcessMemory | None:
+        """Return that of a reader, if it may be searched."""
+        key = get_process_key(pid)
+        return None if self._scope.kind == "mount" and key not in self._readers else self._get_memory(key)
+
     def list_memories(self, pid: int) -> list[ProcessMemory]:
         """Return a reader's ancestors and then the reader, since a parent has the order of all batches."""
         keys = [get_process_key(pid)]

@@ -23,9 +23,10 @@ from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.objects import OB_TYPE, Kind, get_object_type
 from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_packed_names, iterate_raw_runs
 from pinch.worker.lookahead.search_budget import PassKind
-from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_segments
+from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_object_groups, list_segments
 from pinch.worker.lookahead.selections import list_selections
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Run, Sequence, create_batches
+from pinch.worker.lookahead.stacks import find_main_stack, iterate_reachable_groups
 
 HEAD_LENGTH = 4096  # A loop is probably this close to its start when it is first sought.
 INDIRECT_HEAD_LENGTH = 512
@@ -54,6 +55,7 @@ class Search:
         self._list_file_columns = list_file_columns
         # The starts of the containers of the last two passes. A later step may identify one of them.
         self.retained_batches = [Batch(), Batch()]
+        self.reachable_sequences: list[Sequence] = []  # Of the reader, in the last pass from its stacks.
         self._list_suffixes = list_suffixes  # Of the names that are sought, if any are.
         # The last sequence found in each segment. Allocators reuse addresses, so the next is often there too.
         self._recent: OrderedDict[tuple[int, int], Result] = OrderedDict()
@@ -93,39 +95,52 @@ class Search:
         selections = list_selections(list(self._list_file_columns()))
         return list(filter(self._is_needed, (Sequence.from_array(memory, values) for values in selections)))
 
-    def _search_containers(self, memories: list[ProcessMemory]) -> Pass:
+    def _search_containers(self, memories: list[ProcessMemory], uses_stacks: bool) -> Pass:
         """The starts of containers, directly and as indexes of each other, and of the columns of files."""
-        if self.retained_batches[0]:
+        # Where the stacks are known, a scan is the exception, and mostly finds the libraries' containers.
+        is_retained = uses_stacks or not any(map(find_main_stack, memories[-1:]))
+        if is_retained and self.retained_batches[0]:
             self.retained_batches = [Batch(), self.retained_batches[0]]
-        for memory in memories[-1:]:
-            yield from self._retain_heads(self._list_selections(memory), INDIRECT_HEAD_LENGTH)
+        read_heads = self._retain_heads if is_retained else create_head_batches
+        for memory in memories[-1:] * is_retained:
+            yield from read_heads(self._list_selections(memory), INDIRECT_HEAD_LENGTH)
         for memory in memories:
             containers: list[Sequence] = []
-            segments = (yield from list_segments(memory)).likely
-            # The next sequence of a loop is stored like the last one, and those take a fraction of the time.
-            last = next((result for result in reversed(self._recent.values()) if result.type_address), None)
-            if last and last.sequence.memory is memory:
-                for segment in segments:
-                    yield from create_batches(iterate_similar_runs(memory, segment, *last))
-                    yield None
-            for segment in segments:
-                found = list(filter(self._is_needed, iterate_containers(memory, segment)))
-                found += iterate_packed_names(memory, segment, self._list_suffixes())
+            groups = (
+                iterate_reachable_groups(memory) if uses_stacks else (yield from list_segments(memory)).likely
+            )
+            for group in groups:
+                found = list(
+                    filter(self._is_needed, iterate_containers(memory, group, has_dictionaries=uses_stacks))
+                )
                 containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
                 del containers[MAX_CONTAINER_COUNT:]
-                yield from self._retain_heads(found, HEAD_LENGTH)
+                yield from read_heads(found, HEAD_LENGTH)
                 yield None
             columns = self.list_file_sequences(memory) if memory is memories[-1] else []
-            yield from self._retain_heads(pair_containers(containers, columns), INDIRECT_HEAD_LENGTH)
-            yield from self._retain_heads(columns, INDIRECT_HEAD_LENGTH)
-        self.retained_batches[1] = Batch()
+            pairs = pair_containers(containers, columns)
+            if uses_stacks:
+                self.reachable_sequences = [*containers, *pairs, *columns]
+            yield from read_heads(pairs + columns, INDIRECT_HEAD_LENGTH)
+        if is_retained:
+            self.retained_batches[1] = Batch()
 
     def start_pass(self, kind: PassKind, memories: list[ProcessMemory]) -> Pass:
         if kind in (PassKind.RAW, PassKind.WIDE):
-            return search_likely_segments(WIDE_STEPS if kind is PassKind.WIDE else [1], memories)
-        return (self._search_containers if kind is PassKind.CONTAINERS else self._search_other_sequences)(
-            memories
-        )
+            return self._search_likely_segments(WIDE_STEPS if kind is PassKind.WIDE else [1], memories)
+        if kind is PassKind.OTHER:
+            return self._search_other_sequences(memories)
+        return self._search_containers(memories, kind is PassKind.REACHABLE)
+
+    def _search_likely_segments(self, steps: Iterable[int], memories: list[ProcessMemory]) -> Pass:
+        for memory in memories:
+            segments = (yield from list_segments(memory)).likely
+            for segment in segments if (suffixes := self._list_suffixes()) else ():
+                yield from create_head_batches(
+                    [*iterate_packed_names(memory, segment, suffixes)], HEAD_LENGTH
+                )
+                yield None
+            yield from search_raw_arrays(memory, segments, steps)
 
     def _search_other_sequences(self, memories: list[ProcessMemory]) -> Pass:
         """Dictionaries, the rest of long containers, columns of narrow raw matrices, and large raw arrays."""
@@ -143,7 +158,7 @@ class Search:
             yield from search_raw_arrays(memory, segments.unlikely, [1])
 
     def _retain_heads(self, sequences: list[Sequence], length: int) -> Iterator[Batch]:
-        for batch in create_batches(iterate_heads(sequences, length)):
+        for batch in create_head_batches(sequences, length):
             if not batch.texts and len(self.retained_batches[0]) + len(batch) <= MAX_RETAINED_LENGTH:
                 self.retained_batches[0].append_batch(batch)
             yield batch
@@ -155,6 +170,10 @@ class Search:
 def iterate_heads(sequences: Iterable[Sequence], length: int) -> Iterator[Run]:
     for sequence in sequences:
         yield from iterate_container_runs(sequence, range(length))
+
+
+def create_head_batches(sequences: list[Sequence], length: int) -> Iterator[Batch]:
+    return create_batches(iterate_heads(sequences, length))
 
 
 def iterate_tails(sequences: Iterable[Sequence]) -> Iterator[Run]:
@@ -178,11 +197,6 @@ def iterate_similar_runs(
     table = model.table if model.value_encoding.content is Content.NAME else None
     similar = (other._replace(table=table) for other in containers if other.encoding == model.encoding)
     return iterate_heads(similar, INDIRECT_HEAD_LENGTH)
-
-
-def search_likely_segments(steps: Iterable[int], memories: list[ProcessMemory]) -> Pass:
-    for memory in memories:
-        yield from search_raw_arrays(memory, (yield from list_segments(memory)).likely, steps)
 
 
 def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Iterable[int]) -> Pass:
@@ -226,7 +240,9 @@ def pair_containers(containers: list[Sequence], file_columns: list[Sequence]) ->
 def iterate_all_containers(
     memory: ProcessMemory, min_length: int, suffixes: set[str]
 ) -> Iterator[Sequence | None]:
-    for segment in (yield from list_segments(memory)).likely:
-        yield from iterate_containers(memory, segment, min_length=min_length)
+    for group in (yield from list_object_groups(memory)):
+        yield from iterate_containers(memory, group, min_length=min_length)
+        yield None
+    for segment in (yield from list_segments(memory)).likely if suffixes else ():
         yield from iterate_packed_names(memory, segment, suffixes)
         yield None

@@ -4,13 +4,14 @@ Most of a large process is the content of large arrays. A loop that has just beg
 array, which some object points to, so the rest of that content is searched last.
 """
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 from typing import NamedTuple
 
 import numpy as np
 
 from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.memory import PAGE_BYTES, ProcessMemory, find_pointers
+from pinch.worker.lookahead.stacks import find_main_stack, iterate_reachable_groups
 
 SEGMENT_BYTES = 512 << 10
 SEGMENT_PAGE_COUNT = SEGMENT_BYTES // PAGE_BYTES
@@ -34,7 +35,7 @@ def list_segments(memory: ProcessMemory) -> Generator[None, None, Segments]:
     objects: list[range] = []
     contents: list[range] = []
     # Python's objects are in mapped arenas, the newest at the lowest addresses. The heap precedes them all.
-    regions = list(memory.iterate_regions())
+    regions = memory.list_regions()
     for region in sorted(regions, key=lambda other: regions[-1].start - other.start > MIN_HEAP_ADDRESS):
         for address in region[:: SEGMENTS_PER_STEP * SEGMENT_BYTES]:
             page_count = min((region.stop - address) // PAGE_BYTES, SEGMENTS_PER_STEP * SEGMENT_PAGE_COUNT)
@@ -66,3 +67,12 @@ def list_segments(memory: ProcessMemory) -> Generator[None, None, Segments]:
         [contents[rank] for rank in np.flatnonzero(mask)] for mask in (is_referenced, ~is_referenced)
     )
     return Segments(objects + likely, unlikely)
+
+
+def list_object_groups(memory: ProcessMemory) -> Generator[None, None, Iterable[range | list[int]]]:
+    """Return the objects that are reachable from the stacks or, if those are unknown, the likely segments."""
+    return (
+        iterate_reachable_groups(memory)
+        if find_main_stack(memory)
+        else (yield from list_segments(memory)).likely
+    )

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 
 from pinch.policy.inference.protocol import Forecast
 from pinch.worker.lookahead.candidates import (
@@ -14,10 +14,10 @@ from pinch.worker.lookahead.candidates import (
     match_members,
     match_names,
     match_pattern,
-    match_rows,
 )
 from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Cursor
 from pinch.worker.lookahead.files import NumberSpace, RankSpace
+from pinch.worker.lookahead.loops import ListSequences, match_loops
 from pinch.worker.lookahead.matching import MIN_PATTERN_LENGTH, Pairs, Pattern, create_patterns
 from pinch.worker.lookahead.nesting import MAX_SLICE_LENGTH, InnerLoop, OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
@@ -74,7 +74,8 @@ class Track:
             not isinstance(self.history.space, RankSpace | NumberSpace)
             and len(self.history.list_steps()) in EARLY_STEP_COUNTS
         )
-        return is_early or self.can_match
+        has_loop = bool(self.miss.loop_indexes) and self.history.step_count > 1
+        return is_early or has_loop or self.can_match
 
     @property
     def can_match(self) -> bool:
@@ -101,6 +102,11 @@ class Track:
     def needs_names(self) -> bool:
         history = self.history
         return history.space.has_names and len({step.path for step in history.list_steps()}) >= NAME_COUNT
+
+    @property
+    def search_kind(self) -> Hashable:
+        """A failed search says little about tracks of another kind."""
+        return self.history.space.kind, self.needs_names
 
     def add_visit(self, visit: Visit) -> Cursor | None:
         """If the visit begins a step, return the useful cursor that explains it."""
@@ -152,15 +158,20 @@ class Track:
         restarts = [*match_known_map(batch, self.history, self.miss, self.previous)] if self.previous else []
         yield from restarts
         if len(batch.values):
-            # A coincidence may have explained the first steps.
-            steps = self.history.list_steps(stream=self.miss.stream)
-            if not restarts and len(steps) in EARLY_STEP_COUNTS:
-                yield from match_rows(batch, space, steps)
             for pattern in self._get_patterns():
                 yield from filter(self._explains_miss, match_pattern(batch, space, pattern))
             if not (space.is_bytes or isinstance(space, JoinedSpace)):
                 steps = self.history.list_steps(2 * MIN_MEMBER_COUNT, pid=self.miss.pid)
                 yield from match_members(batch, space, steps)
+
+    def iterate_loop_candidates(self, list_sequences: ListSequences) -> Iterator[Candidate]:
+        assert self.miss is not None
+        space, list_steps = self.history.space, self.history.list_steps
+        orders = [list_steps(stream=self.miss.stream), list_steps(pid=self.miss.pid)]
+        for steps in orders[: 1 + (orders[0] != orders[1])]:  # A library may read in a pool of threads.
+            # The first cell of a step that is still being read may be any of its cells.
+            steps = steps[:-1] if space.merges_threads else steps
+            yield from match_loops(space, steps, self.previous, list_sequences)
 
     def add_cursor(self, candidate: Candidate) -> Cursor | None:
         """Return None if the candidate is no better than the cursor that its reader has."""
@@ -246,14 +257,14 @@ class Track:
                 self._retire_cursor(other)
 
     def _add_inner_loop(self, cursor: Cursor) -> None:
-        sequence = cursor.columns[0].sequence
-        if self.outer_loop and (index := self.outer_loop.find_index(sequence)) is not None:
+        if not cursor.columns[0].sequence.owner_address:
+            return
+        loop = InnerLoop.create(cursor)
+        if self.outer_loop and (index := self.outer_loop.find_index(loop)) is not None:
             self._note_start(index)
-        elif sequence.owner_address:
-            loop = InnerLoop.create(cursor)
-            if all(loop.head != other.head for other in self.inner_loops):
-                self.inner_loops.append(loop)
-                self.found_count += 1
+        elif all(loop.head != other.head for other in self.inner_loops):
+            self.inner_loops.append(loop)
+            self.found_count += 1
 
     def _note_start(self, index: int) -> None:
         """Each other reader may still be about to begin one earlier sequence."""

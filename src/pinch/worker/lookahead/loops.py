@@ -1,0 +1,201 @@
+"""Matches steps with the elements that the analysis's `for` statements were processing when they missed.
+
+The index of each step's element is then known, so elements may be skipped, and steps may join or be hidden.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array, get_quantile
+from pinch.policy.inference.columns import Column as FileColumn
+from pinch.worker.lookahead.candidates import NAME_BITS, Candidate
+from pinch.worker.lookahead.containers import MIN_LENGTH, iterate_containers
+from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Column, Cursor
+from pinch.worker.lookahead.files import find_name_rule, list_cores
+from pinch.worker.lookahead.mapping import AxisMap, fit_line, get_granule
+from pinch.worker.lookahead.matching import RESIDUAL_MARGIN, Pairs, get_starts
+from pinch.worker.lookahead.sequences import Content, Encoding, Sequence
+from pinch.worker.lookahead.spaces import Space
+from pinch.worker.lookahead.stacks import Loop
+from pinch.worker.lookahead.steps import Step
+
+MAX_PAIR_COUNT = 8
+MAX_LANE_COUNT = 4
+MAX_OUTLIER_COUNT = 3
+# If the loop skips more elements, the selection itself may be found before MAX_PAIR_COUNT steps.
+MIN_READ_SHARE = 0.6
+MAX_LOOP_COUNT, MAX_SEQUENCE_COUNT = 6, 12  # Of one step, and of one loop.
+MIN_BITS = 11
+EXACT_SCALE_BITS = 4  # Nothing is fitted to indexes of rows.
+LOOSE_PENALTY_BITS = 8
+RESTART_BITS = 32
+
+ListSequences = Callable[[Loop], list[Sequence]]
+
+
+def create_range_sequence(loop: Loop) -> Sequence:
+    def read_rows(start: int, stop: int) -> Array:
+        return np.arange(start, stop) * loop.step + loop.stop % loop.step
+
+    column = FileColumn("", "", loop.stop // loop.step, True, read_rows)
+    return Sequence(loop.memory, 0, 1, Encoding("i8"), range(column.row_count), column=column)
+
+
+def list_loop_sequences(known_sequences: list[Sequence], loop: Loop) -> list[Sequence]:
+    """Return what the loop iterates over, and the `known_sequences` that its index may select from."""
+    if loop.step > 1:
+        return [create_range_sequence(loop)]
+    own, length = [], loop.stop
+    if loop.owner_address:
+        own = list(iterate_containers(loop.memory, [loop.owner_address], min_length=MIN_LENGTH))
+        length = len(own[0].bounds) if own else 0
+    others = (other for other in known_sequences if len(other.bounds) == length and other not in own)
+    return [*own, *(other for other in others if other.memory is loop.memory)][:MAX_SEQUENCE_COUNT]
+
+
+def iterate_alignments(loop: Loop, steps: list[Step]) -> Iterator[Pairs]:
+    """Yield the steps at whose misses the index was read, and the last steps with consecutive indexes."""
+    observed = [
+        (step.loop_indexes[loop], rank) for rank, step in enumerate(steps) if loop in step.loop_indexes
+    ]
+    last_index, last_rank = observed[-1]
+    pairs = [observed[-1]]
+    for index, rank in reversed(observed[:-1]):
+        # With more steps than iterations, the loop has restarted, or each iteration reads several ranges.
+        step_count = pairs[-1][1] - rank
+        if not step_count <= pairs[-1][0] - index <= MAX_SKIPPED_COUNT * step_count:
+            break
+        pairs.append((index, rank))
+    alignments = [pairs[:MAX_PAIR_COUNT]]
+    # The steps of an iteration may belong to several sequences, as for pairs or triplets.
+    counts = [
+        count for count in range(2, MAX_LANE_COUNT + 1) if (last_index - 1, last_rank - count) in observed
+    ]
+    if counts or observed[-2:-1] == [(last_index, last_rank - 1)]:
+        alignments = []
+    for count in counts or [1] * bool(alignments):
+        alignments.append(
+            [*zip(range(last_index, -1, -1), range(last_rank, -1, -count), strict=False)][:MAX_PAIR_COUNT]
+        )
+    for alignment in dict.fromkeys(map(tuple, alignments)):
+        yield [(index, steps[rank]) for index, rank in reversed(alignment)]
+
+
+def match_loops(
+    space: Space, steps: list[Step], previous: Cursor | None, list_sequences: ListSequences
+) -> Iterator[Candidate]:
+    """`steps` are the last ones of one stream. `previous` has followed an earlier loop in such a space."""
+    loops = next((step.loop_indexes for step in reversed(steps[-2:]) if step.loop_indexes), {})
+    for loop in list(loops)[-MAX_LOOP_COUNT:]:
+        for pairs, sequence in itertools.product(iterate_alignments(loop, steps), list_sequences(loop)):
+            if pairs[-1][0] + 1 >= sequence.bounds.stop:
+                continue
+            if previous and (restart := match_restart(sequence, pairs, previous, space)):
+                yield restart
+            elif len(pairs) > 1 and sequence.value_encoding.content is not Content.NAME:
+                yield from match_values(sequence, pairs, steps, space)
+            elif len(pairs) > 1 and space.has_names:
+                yield from match_texts(sequence, pairs, steps, space)
+
+
+def match_restart(sequence: Sequence, pairs: Pairs, previous: Cursor, space: Space) -> Candidate | None:
+    old_sequence, axis_map, rule = previous.columns[0]
+    if sequence.encoding[1:] != old_sequence.encoding[1:] or (rule and axis_map.space is not space):
+        return None
+    column = Column(sequence._replace(table=old_sequence.table), axis_map, rule)
+    values = read_pair_values(column.read_values, pairs)
+    is_match = axis_map.match_starts(values, get_starts([step for _, step in pairs], axis_map.axis))
+    count = int(np.logical_and.accumulate(is_match[::-1]).sum())
+    # One step in the middle of a sequence may be that of another that the loop reads beside it.
+    is_start = previous.is_finished or pairs[-1][0] - sequence.bounds.start < MIN_LENGTH
+    if not previous.is_ordered or count < (1 if is_start and len(pairs) == 1 else 2):
+        return None
+    return Candidate(RESTART_BITS + count * previous.step_bits, column, pairs[-count:], previous.step_bits)
+
+
+def read_pair_values(read_values: Callable[[range], Array], pairs: Pairs) -> Array:
+    indexes = np.array([index for index, _ in pairs])
+    values: Array = read_values(range(indexes[0], indexes[-1] + 1))[indexes - indexes[0]]
+    return values
+
+
+def match_values(sequence: Sequence, pairs: Pairs, steps: list[Step], space: Space) -> Iterator[Candidate]:
+    indexes = np.array([index for index, _ in pairs]) - pairs[0][0]
+    passed_values = sequence.read_values(range(pairs[0][0], pairs[-1][0] + 1))
+    values = passed_values[indexes]
+    for axis in range(len(space.sizes)):
+        boxes = np.array([step.box[axis] for _, step in pairs], np.float64)
+        for ranks in iterate_subsets(values, boxes[:, 0]):
+            bits, scale = score_values(values[ranks], boxes[ranks], space, axis)
+            if (bits := bits - math.log2(math.comb(len(pairs) - 1, len(ranks) - 1))) < MIN_BITS:
+                continue
+            slope = scale or fit_line(values[ranks], boxes[ranks, 0])[0]
+            positions = boxes[-1, 0] + slope * (passed_values[indexes[ranks[0]] :] - values[-1])
+            if len(pairs) == MAX_PAIR_COUNT or get_read_share(positions, steps, space, axis) > MIN_READ_SHARE:
+                column = Column(sequence, AxisMap(space, axis, known_scale=scale))
+                selected = [pairs[rank] for rank in ranks]
+                yield Candidate(MIN_BITS + bits, column, selected, bits / max(len(ranks) - 2, 1))
+            break
+
+
+def iterate_subsets(values: Array, starts: Array) -> Iterator[list[int]]:
+    """Yield the ranks of all steps, and then without the worst outliers. The last step is always kept.
+
+    An index may have been read too late, and cached pages may hide the start of a step.
+    """
+    ranks = list(range(len(values)))
+    slopes = (starts[:-1] - starts[-1]) / (values[:-1] - values[-1])
+    if not (slope := get_quantile(np.nan_to_num(slopes))) > 0:
+        slope = slopes[-1]
+    errors = np.abs(starts[:-1] - starts[-1] - slope * (values[:-1] - values[-1]))
+    for outlier in errors.argsort()[::-1][: MAX_OUTLIER_COUNT + 1].tolist() if slope > 0 else ():
+        yield ranks
+        ranks = [rank for rank in ranks if rank != outlier]
+
+
+def get_read_share(positions: Array, steps: list[Step], space: Space, axis: int) -> float:
+    starts, stops = np.array([step.box[axis] for step in steps]).T[..., None]
+    margins = np.maximum((stops - starts) / 2, space.tolerance / 2)
+    return float(((positions >= starts - margins) & (positions < stops)).any(axis=0).mean())
+
+
+def score_values(values: Array, boxes: Array, space: Space, axis: int) -> tuple[float, float]:
+    """Return the evidence that `values` select the ranges in `boxes`, and the scale if it is a known one."""
+    starts, stops = boxes.T
+    if not (np.ptp(values) > 0 and np.ptp(starts) > 0):
+        return 0, 0
+    tolerance = max(get_granule(boxes.ravel()) * space.is_bytes, space.tolerance)
+    for scale in filter(None, space.list_scales(axis)):
+        positions = values * scale
+        if ((positions > starts - space.tolerance) & (positions < stops)).all():
+            width = max(float(np.abs(positions - starts).max()), space.tolerance, scale)
+            # The number of possible values is about the value itself, since small ones are common.
+            if np.ptp(positions - starts) < tolerance:
+                return EXACT_SCALE_BITS + float(np.log2(1 + starts / width).sum()) * 0.75, scale
+    if len(values) < 3:
+        return 0, 0
+    slope, residuals = fit_line(values, starts)
+    error, jump = float(np.ptp(residuals)), get_quantile(np.abs(np.diff(starts)))
+    if not (slope > 0 and jump):
+        return 0, 0
+    penalty_bits = LOOSE_PENALTY_BITS * (error > RESIDUAL_MARGIN * tolerance)
+    return (len(values) - 2) * math.log2(jump / max(error, tolerance)) - penalty_bits, 0
+
+
+def match_texts(sequence: Sequence, pairs: Pairs, steps: list[Step], space: Space) -> Iterator[Candidate]:
+    step_count = steps.index(pairs[-1][1]) - steps.index(pairs[0][1])
+    if len(pairs) < MAX_PAIR_COUNT and step_count < MIN_READ_SHARE * (pairs[-1][0] - pairs[0][0]):
+        return
+    for count in range(min(len(pairs), 3), 1, -1):
+        paths = [step.path for _, step in pairs[-count:]]
+        texts = [sequence.read_texts(range(index, index + 1))[0] for index, _ in pairs[-count:]]
+        rules = (
+            find_name_rule(texts, paths, cores[0]) for cores in list_cores(paths) if cores[0] in texts[0]
+        )
+        if rule := next(filter(None, rules), None):
+            column = Column(sequence, AxisMap(space, 0), rule)
+            yield Candidate(MIN_BITS + count * NAME_BITS, column, pairs[-count:], NAME_BITS)
+            return
