@@ -19,7 +19,7 @@ from pinch.worker.lookahead.containers import MIN_LENGTH
 from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.files import FileSpace, PageSource
 from pinch.worker.lookahead.forecast_filter import ForecastFilter
-from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
+from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, MIN_SWITCH_COUNT, Locator
 from pinch.worker.lookahead.loops import list_loop_sequences
 from pinch.worker.lookahead.members import find_member_index
 from pinch.worker.lookahead.memory import get_cached_page
@@ -39,7 +39,7 @@ from pinch.worker.lookahead.sequences import Batch, create_batches
 from pinch.worker.lookahead.spaces import JoinedSpace, Space, get_joined_key
 from pinch.worker.lookahead.stacks import LoopIndexes, find_main_stack, read_loop_indexes
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, Step, StepHistory, Visit
-from pinch.worker.lookahead.tracks import Track
+from pinch.worker.lookahead.tracks import RECORD_STEP_COUNT, Track
 
 MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
@@ -339,12 +339,24 @@ class Lookahead:
             functools.partial(list_loop_sequences, self._search.reachable_sequences)
         )
         candidates: list[tuple[Track, Candidate]] = []
-        for track in tracks:
+        for track in itertools.filterfalse(self._has_records, tracks):
             with contextlib.suppress(*self.ignored_errors):
                 candidates += [
                     (track, candidate) for candidate in track.iterate_loop_candidates(list_sequences)
                 ]
         return self._start_cursor(candidates)
+
+    def _has_records(self, track: Track) -> bool:
+        """Whether the loop's iterations alternate between the file of `track` and similar ones."""
+        joined = self._spaces.get(get_joined_key(track.history.space.kind))
+        if not (joined and track.miss):
+            return False
+        steps = joined.tracks[Grouping()].history.list_steps(RECORD_STEP_COUNT, track.miss.stream)
+        switches = (
+            first.path != second.path and first.loop_indexes != second.loop_indexes
+            for first, second in itertools.pairwise(steps)
+        )
+        return sum(switches) >= MIN_SWITCH_COUNT
 
     def _match_batches(self, tracks: list[Track], batches: Iterable[Batch]) -> bool:
         candidates: list[tuple[Track, Candidate]] = []

@@ -36,7 +36,7 @@ MAX_KIND_COUNT = 8
 SERIES_READ_COUNT = 64
 DIRECTORY_PATH_COUNT = 6
 MIN_DIRECTORY_LENGTH = 16
-MIN_SWITCH_COUNT = 6  # Between the files of the last misses, for the files to be read by one loop.
+MIN_SWITCH_COUNT = 3  # Between the files of the last misses, for the files to be read by one loop.
 
 
 @dataclass
