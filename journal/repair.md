@@ -18,8 +18,8 @@ The cost: a chunk that is lost on both nodes without being quarantined is notice
 
 ## The argument
 
-A group's *holders* are its two owners and its sources, the former owners. By the [publish invariant](publishing.md),
-each committed chunk was acknowledged by two holders. A node's state is in memory only. At start, and after a
+A group's *holders* are its owners and its sources, the former owners. By the [publish invariant](publishing.md),
+each committed chunk was acknowledged by at least two holders. A node's state is in memory only. At start, and after a
 quarantine, it is *damaged* in the group: it may lack chunks that it acknowledged.
 
 **Reconciling.** An owner lists the other holders, in an epoch in which it is an owner, and pulls the union. Versions
@@ -27,10 +27,10 @@ that commit later confirm their chunks on it directly. It is *reconciled* if one
 
 1. Every holder answered.
 2. At most one holder, itself included, is silent or damaged, so one of the two that acknowledged each chunk is intact.
-3. The other owner is reconciled.
+3. Another owner is reconciled.
 
 Otherwise it keeps the copies, stays uncounted, answers 503 for what it lacks, and tries again. Sources leave the
-placement only when both owners are reconciled, so a dead node that may hold the only copy stays listed.
+placement only when all owners are reconciled, so a dead node that may hold the only copy stays listed.
 
 A source or a new owner also stops being damaged once it has [pulled the chunks that have one copy](bugs/bug-F339-restart-during-migration.md).
 
@@ -62,8 +62,7 @@ killed node's share of 20 GB is stored.
 | 2.35 GB | 10.7 s | 9.8 s | 2.81, 2.76 ms |
 | 2.54 GB | 11.1 s | 9.7 s | 2.35, 2.82 ms |
 
-The rate limit sets the time: the busiest substitute pulls 3 groups at 24 MiB/s, a fifth of a 1 Gbit/s link. Loopback
-shows only the CPU cost to readers. The limit is on the receiver, so a source that serves several receivers sends more.
+A fixed limit of 24 MiB/s on the receiver set those times. [repair-speed.md](repair-speed.md) replaced it. Loopback shows only the CPU cost to readers.
 
 `test_random_cluster_faults.py`, with seeds 1 to 6 and 50 rounds each, injected 300 kills, pauses, empty disks and
 rollbacks while 1,527 versions were published, read back, deleted and collected. No check failed.

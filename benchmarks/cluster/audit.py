@@ -56,8 +56,9 @@ def create_links(list_paths: Callable[[int], list[str]], directory: Path, indexe
 @click.argument("directory", type=click.Path(exists=True, path_type=Path))
 @click.argument("layout", type=click.Choice(LAYOUTS))
 @click.argument("chunk_count", type=int)
-def main(directory: Path, layout: str, chunk_count: int) -> None:
-    with create_cluster(directory, 16) as (cluster, config, cluster_directory):
+@click.option("--storage-nodes", "node_count", default=16)
+def main(directory: Path, layout: str, chunk_count: int, node_count: int) -> None:
+    with create_cluster(directory, node_count) as (cluster, config, cluster_directory):
         command = [
             sys.executable,
             "-m",
@@ -112,6 +113,12 @@ def main(directory: Path, layout: str, chunk_count: int) -> None:
             partial(start_cluster, cluster_directory),
         )
         measure_status("no change", lambda status: status.is_healthy, lambda: None)
+        stop_processes([storage_nodes.pop()])
+        measure_status(
+            "restart of a storage node, whose own CPU time is left out",
+            lambda status: status.is_healthy,
+            partial(start_cluster, cluster_directory),
+        )
         measure_status(
             "one chunk lost",
             lambda status: status.audit and status.audit.lost_chunk_count,

@@ -22,9 +22,9 @@ from pinch.model.ownership import (
 from pinch.model.topology import compute_partitions, count_failure_domains
 
 MIN_GROUPS_PER_NODE = 8
-# A node's groups bound how many others repair it, but each run downloads the map (journal/repair.md).
+# A node's groups bound how many others repair it, but each run downloads the map (journal/repair-speed.md).
 PREFERRED_GROUPS_PER_NODE = 16
-MAX_PREFERRED_GROUP_COUNT = 8192
+MAX_PREFERRED_GROUP_COUNT = 4096
 MAX_TIED_CANDIDATE_COUNT = 8
 MAX_DEFERRED_SOURCE_COUNT = 4  # Limits the placement's size, and the nodes that a reader may have to ask.
 

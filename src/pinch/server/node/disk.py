@@ -130,7 +130,7 @@ class DiskMonitor:
 
     @contextlib.contextmanager
     def track_operation(self, access: Access, path: str) -> Iterator[None]:
-        """Detect a hang. One operation covers at most one file, one directory or one sync."""
+        """Detect a hang. One operation covers one file, one directory, a few stats or one sync."""
         operation, started_at = self._stalls.start_operation(access, path), time.monotonic()
         try:
             yield

@@ -41,6 +41,7 @@ HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
 MAGIC = b"PCH1"
 PARTIAL_SUFFIX = ".pinch-partial"
 DIRECT_IO_ALIGNMENT_BYTES = 4096
+STATUS_BATCH_SIZE = 16  # Their seeks on a busy hard disk stay far below the disk's timeout.
 
 _DATASET_ID_PATTERN = re.compile("[0-9a-f]{32}")
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
@@ -203,9 +204,10 @@ class ChunkStore:
                 names = self._list_group_names(directory, request)
                 if request.known_digests.get(dataset_id) == _hash_names(names):
                     continue
-                for name in filter(DIGEST_PATTERN.fullmatch, names):
-                    if (file_size := self._get_file_size(f"{directory}/{name}")) is not None:
-                        reference = ChunkReference(bytes.fromhex(name), get_data_size(file_size))
+                names = list(filter(DIGEST_PATTERN.fullmatch, names))
+                for digest, status in self._iterate_statuses(directory, names):
+                    if status is not None:
+                        reference = ChunkReference(digest, get_data_size(status.st_size))
                         chunks.setdefault(dataset_id, []).append(reference)
             if request.page_size and sum(map(len, chunks.values())) >= request.page_size:
                 break
@@ -237,9 +239,23 @@ class ChunkStore:
         """Yield the digest and the status of each chunk name. The status is None without a regular file."""
         for prefix in self._list_prefix_names(dataset_id):
             directory = f"{self.root}/{dataset_id}/{prefix}"
-            for name in filter(DIGEST_PATTERN.fullmatch, self._list_names(directory)):
-                if name.startswith(prefix):
-                    yield bytes.fromhex(name), self._get_file_status(f"{directory}/{name}")
+            names = filter(DIGEST_PATTERN.fullmatch, self._list_names(directory))
+            yield from self._iterate_statuses(directory, [name for name in names if name.startswith(prefix)])
+
+    def _iterate_statuses(
+        self, directory: str, names: list[str]
+    ) -> Iterator[tuple[bytes, os.stat_result | None]]:
+        """A guard costs several times a cached stat, so one covers a batch."""
+        for start in range(0, len(names), STATUS_BATCH_SIZE):
+            batch = names[start : start + STATUS_BATCH_SIZE]
+            self.disk.check_health()
+            try:
+                with self.disk.track_operation("read", directory):
+                    results = [os.stat(f"{directory}/{name}") for name in batch]
+                statuses = [status if stat.S_ISREG(status.st_mode) else None for status in results]
+            except OSError:  # The guard must know which file has failed.
+                statuses = [self._get_file_status(f"{directory}/{name}") for name in batch]
+            yield from zip(map(bytes.fromhex, batch), statuses, strict=True)
 
     def list_first_bytes(self) -> set[int]:
         """Return a superset of the first bytes of all stored digests."""

@@ -99,6 +99,9 @@ class Inspector:
                 unusable_digests.append(digest)
                 self._store.on_missing(digest)
                 continue
+            if status.st_ctime < min(hashed_before, next_hashed_before):
+                yield
+                continue
             signature = _get_signature(status)
             has_new_file |= status.st_ctime >= hashed_before
             is_unchanged = (

@@ -1,4 +1,4 @@
-"""Paces and measures the copying between storage nodes (journal/repair.md)."""
+"""Paces and measures the copying between storage nodes (journal/repair-speed.md)."""
 
 import asyncio
 import math

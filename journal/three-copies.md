@@ -1,0 +1,21 @@
+# Three copies
+
+**Problem.** With two copies on 16 nodes, a second loss during a repair damages every large dataset. A third copy must not make a publish depend on a third node.
+
+| Option | Result |
+| --- | --- |
+| Three fixed owners, and a publish that ends after any two | Not built. An owner could then miss a committed chunk while it counts as reconciled, and the [repair argument](repair.md) depends on the opposite |
+| Write two, and let repair make the third | Not built. It has the same flaw, and every publish would leave the cluster degraded |
+| **A publish writes to all owners, and a group has a third only while that node is live, has space and is not avoided** | Chosen |
+
+A third owner that fails is replaced like any other. If no node can replace it, it becomes a source, and the group has two owners. When it returns, it is a new owner and reconciles.
+So every committed chunk is still on all owners of its epoch, and the arguments for publishing, repair and deletion need no change. A group keeps its sources until three owners have reconciled.
+
+The status is healthy only when they have, and when the audit finds three files of each chunk. An append still needs only two of each inherited chunk.
+
+## Costs and limits
+
+- A publish waits for a silent third owner until it is avoided or dead, as it does for a second.
+- Readers prefer the first two owners, so a raised count causes no misses. The third serves only after failures.
+- The rule that separates copies is still the strictest one that allows two. A rule that allowed three on two machines could put all three on one. Such a cluster keeps two copies, and its status warns.
+- Reconciliation still assumes that only two holders acknowledged a chunk. If all nodes restart while one is dead, the others copy what they have, but wait for it before they count as reconciled.
