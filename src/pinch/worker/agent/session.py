@@ -159,7 +159,7 @@ class Session:
         self.pages.start_prefetch()
         if query := services.settings.trace_query:  # Other runs read one file.
             self.warmer = ConnectionWarmer(
-                connections, self, services.record, self.version.size, services.start_task
+                connections, self, services.record, self.version.size, services.start_task, admission.is_quiet
             )
             is_rerun = any(trace.query.command_key == query.command_key for trace in admission.traces)
             if not (is_rerun and has_shared_cache):  # Such a rerun may need no fetch.

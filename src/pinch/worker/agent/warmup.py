@@ -13,8 +13,9 @@ from pinch.worker.fetch.padding import PaddingAuthority, open_window
 from pinch.worker.fetch.transfer import Origin
 
 OPENING_MISS_COUNT = 4
-# An analysis reads 1% of its version or more, so the padding is at most a tenth of that.
+# An analysis reads 1% of its version or more, so on a busy cluster the padding is a tenth of that.
 MAX_SHARE_OF_VERSION = 0.001
+QUIET_SHARE_OF_VERSION = 0.01
 
 
 class ConnectionWarmer:
@@ -25,6 +26,7 @@ class ConnectionWarmer:
         record: RunRecord,
         version_bytes: int,
         start_task: Callable[[Coroutine[None, None, None]], object],
+        is_cluster_quiet: bool = False,
     ) -> None:
         self._connections = connections
         self._origin = origin
@@ -32,7 +34,8 @@ class ConnectionWarmer:
         self._start_task = start_task
         self._is_opening = False
         self._miss_count = 0
-        self._max_blocks = MAX_SHARE_OF_VERSION * version_bytes / max(len(connections), 1) / BLOCK_BYTES
+        share = QUIET_SHARE_OF_VERSION if is_cluster_quiet else MAX_SHARE_OF_VERSION
+        self._max_blocks = share * version_bytes / max(len(connections), 1) / BLOCK_BYTES
 
     def open_windows(self) -> None:
         if not self._is_opening:
