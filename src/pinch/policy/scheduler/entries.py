@@ -170,12 +170,18 @@ class EntrySequence:
         window = self._entries[self._head_index : self._frontier_index + 1]
         return ((entry.chunk_id, entry.pinned) for entry in window if entry.pinned)
 
-    def unpin_entries(self) -> list[Blocks]:
-        """Rewind the frontier, and return the blocks that were pinned."""
-        blocks = list(self.iterate_pinned_blocks())
-        for entry in self._entries[self._head_index : self._frontier_index + 1]:
-            entry.pinned = 0
-        self.pinned_count, self.frontier, self._frontier_index = 0, self.head, self._head_index
+    def unpin_entries(self, kept_count: int = 0) -> list[Blocks]:
+        """Rewind the frontier until at most `kept_count` blocks are pinned, and return the other blocks."""
+        blocks, index = [], min(self._frontier_index + 1, len(self._entries))
+        while self.pinned_count > kept_count:
+            entry = self._entries[index := index - 1]
+            if entry.pinned:
+                blocks.append((entry.chunk_id, entry.pinned))
+                self.pinned_count -= entry.pinned.bit_count()
+                self.frontier, self._frontier_index = entry.origin + get_first_index(entry.pinned), index
+                entry.pinned = 0
+        if not self.pinned_count:
+            self.frontier, self._frontier_index = self.head, self._head_index
         return blocks
 
     def retire_matches(self, masks: dict[int, int], slack: int) -> tuple[int, list[RetiredBlocks]]:

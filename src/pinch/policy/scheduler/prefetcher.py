@@ -145,6 +145,7 @@ class Prefetcher:
             return count
         if is_behind:
             self._tracker.pause_idle_plans(plan.last_access_index)
+            self._tracker.shorten_windows(plan, count - self.available_count)
         available_count = cache.available_count - reserve_count
         if shared_count and count > available_count - shared_count:
             usable_count = cache.slot_count - reserve_count

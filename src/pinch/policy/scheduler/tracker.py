@@ -254,9 +254,22 @@ class PlanTracker:
                 plan.is_paused = plan.pinned_count > 0 or not plan.prediction.is_exhaustive
                 self.unpin_window(plan)
 
-    def unpin_window(self, plan: Plan) -> None:
+    def shorten_windows(self, plan: Plan, count: float) -> None:
+        """Free up to `count` slots for `plan`, from the ends of larger windows with an older last match."""
+        for other in sorted(self.plans, key=lambda other: other.last_access_index):
+            if other.last_access_index >= plan.last_access_index or count <= 0:
+                return
+            if other.is_trusted and other.prediction.priority <= plan.prediction.priority:
+                continue
+            pinned_count = other.pinned_count
+            if (taken_count := min(count, (pinned_count - plan.pinned_count) // 2)) >= BATCH_BLOCKS:
+                self.unpin_window(other, int(pinned_count - taken_count))
+                other.is_window_full = True
+                count -= pinned_count - other.pinned_count
+
+    def unpin_window(self, plan: Plan, kept_count: int = 0) -> None:
         plan.is_window_full = False
-        for chunk_id, mask in plan.unpin_entries():
+        for chunk_id, mask in plan.unpin_entries(kept_count):
             self.cache.unpin_blocks(chunk_id, mask)
 
     def unpin_windows(self) -> None:
