@@ -6,9 +6,11 @@ import pytest
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.link import LinkEstimate
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
+from pinch.worker.agent import session
 
 KIB, MIB = 1 << 10, 1 << 20
 MANIFEST = create_manifest({b"small.bin": 100 * MIB, b"a.bin": 600 * MIB, b"b.bin": 600 * MIB})
@@ -55,6 +57,29 @@ def test_later_sparse_passes_are_streamed_only_on_a_quiet_cluster():
     demand_only = create_simulation(predictor_names=()).run(reads)
     assert create_simulation().run(reads).stall_seconds < demand_only.stall_seconds / 6
     assert create_simulation(is_quiet=False).run(reads).fetched_blocks < 5 * demand_only.fetched_blocks
+
+
+def test_streaming_of_sparse_passes_stops_when_the_nodes_report_a_high_load():
+    reads, simulation = draw_passes(6, 600, 60 * KIB), create_simulation()
+    idle_blocks = simulation.run(reads[:1800]).fetched_blocks
+    simulation.scheduler.link.node_load = 0.9
+    assert simulation.run(reads[1800:]).fetched_blocks - idle_blocks < idle_blocks / 2
+
+
+async def test_run_that_starts_in_a_burst_gets_the_price_of_the_current_load(monkeypatch):
+    monkeypatch.setattr(session, "STUDY_START_SECONDS", 0)
+    monkeypatch.setattr(session, "LOAD_POLL_SECONDS", 0)
+    link, prices = LinkEstimate(), []
+    link.min_round_trip_seconds = 0.02
+    loads = [0.1, 0.6, 0.9, 0.2]
+
+    def get_load():
+        prices.append(link.spare_blocks / link.min_round_trip_blocks)
+        return loads.pop(0)
+
+    with pytest.raises(IndexError):
+        await session.follow_load(link, get_load)
+    assert prices == pytest.approx([0, 1, 0.5, 0, 1])
 
 
 def test_dense_scan_after_wasteful_sparse_passes_is_predicted_on_a_busy_cluster():

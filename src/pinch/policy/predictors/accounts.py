@@ -21,6 +21,7 @@ MAX_TRIAL_INTERVAL = 16
 class Account:
     statistics: SourceStatistics
     balance_blocks: float = 0  # Its plans may still skip these without a loss of credit.
+    price: float = 0  # Of its last avoided miss.
     # Following a plan without credit costs CPU time, and gains only if it turns out to be right.
     trials: Backoff = field(default_factory=lambda: Backoff(EAGER_TRIAL_COUNT, MAX_TRIAL_INTERVAL))
 
@@ -54,6 +55,10 @@ class Accounts:
         """Pay the price of a miss to the plan that has avoided it, and refund the skipped entries."""
         account, price = self.get_account(plan.prediction.source), get_spare_price(self._scheduler)
         account.trials.record_success()
+        if account.price and not price:  # The nodes have become busy, so its savings expire.
+            account.statistics.earned_blocks = 0
+            account.statistics.cancel_debt(0)
+        account.price = price
         account.statistics.earned_blocks += 0 if is_continuation else int(price)
         if not plan.has_pinned_read and plan.is_proven:  # The waste of earlier plans must not stop this one.
             account.statistics.cancel_debt(min(plan.confirmed_count, int(plan.credit)))

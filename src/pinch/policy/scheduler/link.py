@@ -21,6 +21,7 @@ PRIOR_SECONDS = 0.02
 DECAY_SECONDS = 0.5
 SPARE_BLOCKS_PER_DISCOUNT = 16
 MAX_WASTE_DISCOUNT = 8
+IDLE_LOAD, BUSY_LOAD = 0.4, 0.8  # Between these loads of the nodes, `spare_blocks` falls to 0.
 
 
 class LinkEstimate:
@@ -30,7 +31,8 @@ class LinkEstimate:
         self.blocks_per_second = INITIAL_BLOCKS_PER_SECOND
         # The kernel's lowest measurement, which load does not inflate. It is 0 until a version is open.
         self.min_round_trip_seconds = 0.0
-        self.is_cluster_quiet = False
+        self.is_cluster_quiet = False  # The run is not among many that have just started.
+        self.node_load = 0.0  # From 0 to 1, as the nodes have reported it in their last responses.
         self._latencies: deque[float] = deque(maxlen=LATENCY_WINDOW_COUNT)
         self._rates = deque([INITIAL_BLOCKS_PER_SECOND], maxlen=8)
         # Decaying sums over the times with a queue, however short. They start with the initial guess.
@@ -58,7 +60,8 @@ class LinkEstimate:
     @property
     def spare_blocks(self) -> float:
         """The blocks that may be wasted to avoid one miss."""
-        return self.min_round_trip_blocks if self.is_cluster_quiet else 0
+        idle_share = min(max((BUSY_LOAD - self.node_load) / (BUSY_LOAD - IDLE_LOAD), 0), 1)
+        return self.min_round_trip_blocks * idle_share if self.is_cluster_quiet else 0
 
     @property
     def waste_discount(self) -> float:

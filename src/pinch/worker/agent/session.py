@@ -19,6 +19,7 @@ from pinch.model.protocol import Admission, TraceSummary
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import FetchLimit, resolve_max_fetch
+from pinch.policy.scheduler.link import LinkEstimate
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.metadata_client import MetadataClient
 from pinch.worker.agent.page_cache import PageCache
@@ -41,6 +42,8 @@ MAP_REFRESH_SECONDS = 2
 MAP_POLL_SECONDS = 60
 MAP_TIMEOUT_SECONDS = 4
 CACHE_POLL_SECONDS = 10
+LOAD_POLL_SECONDS = 0.1
+STUDY_START_SECONDS = 10  # After that long, the load of the nodes shows what a burst of admissions adds.
 
 
 @dataclass
@@ -71,6 +74,15 @@ class Services:
         task = self.start_task(run_guarded())
         task.add_done_callback(lambda _: coroutine.close())  # The task may be cancelled before its start.
         return task
+
+
+async def follow_load(link: LinkEstimate, get_load: Callable[[], float]) -> None:
+    """Renew the price of speculative bytes for the rest of the run (journal/rent-or-buy.md)."""
+    quiet_time = time.monotonic() + STUDY_START_SECONDS
+    while True:
+        await asyncio.sleep(LOAD_POLL_SECONDS)
+        link.node_load = get_load()
+        link.is_cluster_quiet |= time.monotonic() >= quiet_time
 
 
 class Session:
@@ -153,6 +165,8 @@ class Session:
             services.metadata.get_round_trip_seconds() or link.min_round_trip_seconds
         )
         link.is_cluster_quiet = admission.is_quiet
+        if not self.file_id_base:
+            services.start_task(follow_load(link, services.fetcher.router.get_load))
         services.fetcher.connector.on_padding = services.record.record_padding
         if not services.settings.is_prefetch_enabled:
             return
