@@ -19,7 +19,7 @@ import psutil
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
-from pinch.server.metadata.store.gateway import Member
+from pinch.server.metadata.store.gateway import EtcdMember
 from pinch.server.metadata.store.interface import ABSENT, Record, StoreState
 from pinch.server.metadata.store.settings import MemberSettings
 from tests.store_replica import get_host
@@ -30,7 +30,7 @@ RESULT_TYPES = {
     "get": Record | None,
     "get_range": list[Record],
     "get_state": StoreState,
-    "list_members": list[Member],
+    "list_members": list[EtcdMember],
 }
 
 

@@ -18,7 +18,7 @@ from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.publisher.batches import BATCH_BYTES, iterate_pieces
 from pinch.tools.publisher.manifest_writer import ManifestWriter
 from pinch.tools.publisher.source import SourceFile, create_directory
-from pinch.tools.publisher.spool import FileTable, open_spool
+from pinch.tools.publisher.spool import SourceFileTable, open_spool
 from pinch.tools.publisher.uploader import Uploader
 
 LAYOUTS = ("large", "small")
@@ -69,7 +69,7 @@ async def commit_version(
     }
     digests |= dict.fromkeys(list_probes(layout, chunk_count), probe.digest)
     with open_spool() as database:
-        files = FileTable(database, iterate_files(layout, chunk_count))
+        files = SourceFileTable(database, iterate_files(layout, chunk_count))
         manifest = ManifestWriter(database)
         async for piece in iterate_pieces(files.iterate_in_manifest_order()):
             location = (piece.file.path, piece.chunk_index)

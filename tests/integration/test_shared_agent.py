@@ -234,7 +234,7 @@ def test_handles_use_the_agent_and_ended_runs_leave_nothing_in_it(agent, version
     wait_until(lambda: (agent.process.num_fds(), agent.process.children()) == (descriptor_count, []))
 
 
-def test_script_gets_the_only_lane_while_the_agent_of_the_previous_script_exits(cluster, version, tmp_path):
+def test_script_gets_the_only_index_while_the_agent_of_the_previous_script_exits(cluster, version, tmp_path):
     agent = SharedAgent(cluster, tmp_path, ["--cache-budget", "100MiB", "--max-runs", 1])
     command = [
         sys.executable,

@@ -18,7 +18,7 @@ from pinch.tools.publisher.batches import iterate_pieces
 from pinch.tools.publisher.derivation import Derivation, ManifestEditor
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.source import SourceFile
-from pinch.tools.publisher.spool import FileTable, open_spool
+from pinch.tools.publisher.spool import SourceFileTable, open_spool
 
 DIRECTORY = Entry(stat.S_IFDIR | 0o755, 0, 0)
 NOW_NS = 10**18
@@ -52,7 +52,7 @@ async def check_derivation(base_entries, source_entries, derivation):
     """Return the numbers of pages in the base, of those loaded, and of those written."""
     base, pages = create_tree(base_entries)
     with open_spool() as database:
-        files = FileTable(
+        files = SourceFileTable(
             database,
             (SourceFile(path, entry.mode, entry.size, 0, 0, 0, 1) for path, entry in source_entries.items()),
         )

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from pinch.server.metadata.store.gate import CompleteLog, Join, MemberReport, Recover, Wait, decide_action
-from pinch.server.metadata.store.gateway import Member
+from pinch.server.metadata.store.gateway import EtcdMember
 from pinch.server.metadata.store.settings import MemberSettings
 from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition
 
@@ -29,7 +29,7 @@ def create_stopped(name, term=0, index=0, **fields):
 
 
 def create_running(name, voters="", learner=""):
-    members = [Member(1, [f"https://{name}:1"], is_learner=name == learner) for name in voters + learner]
+    members = [EtcdMember(1, [f"https://{name}:1"], is_learner=name == learner) for name in voters + learner]
     return MemberReport(name, "", False, members=members)
 
 

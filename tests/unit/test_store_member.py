@@ -21,13 +21,13 @@ from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.embedded import EmbeddedStore
 from pinch.server.metadata.store.gate import Join, MemberReport
-from pinch.server.metadata.store.gateway import EtcdGateway, Header, Member, MessageTooLargeError
+from pinch.server.metadata.store.gateway import EtcdGateway, EtcdMember, Header, MessageTooLargeError
 from pinch.server.metadata.store.interface import ABSENT, get_key_range
 from pinch.server.metadata.store.peers import PEER_PATH
 from pinch.server.metadata.store.process import EtcdProcess, find_etcd
 from pinch.server.metadata.store.records import RecordClient
 from pinch.server.metadata.store.replicated import EtcdStore
-from pinch.server.metadata.store.supervisor import Supervisor
+from pinch.server.metadata.store.supervisor import MemberSupervisor
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import create_application, get_host
 from tests.support.certificates import write_credentials
@@ -246,7 +246,7 @@ async def test_recovery_keeps_entries_beyond_the_stored_commit_index(settings):
     )
     tail.segment.write_bytes(content[:end_offset])
 
-    wal.seal_log(wal.read_log_tail(tail.etcd_directory), term=10)
+    wal.append_commit_record(wal.read_log_tail(tail.etcd_directory), term=10)
 
     assert wal.read_log_tail(tail.etcd_directory).position.term == 10
     async with run_member(settings, "recover") as gateway:
@@ -262,7 +262,7 @@ async def test_recovery_starts_from_a_learner(all_settings):
         async with run_member(learner, "join", ["a", "b"]) as learner_gateway:
             assert (await learner_gateway.get_status()).is_learner
 
-    wal.seal_log(wal.read_log_tail(learner.data_directory / "copy-1"), term=10)
+    wal.append_commit_record(wal.read_log_tail(learner.data_directory / "copy-1"), term=10)
 
     async with run_member(learner, "recover") as gateway:
         records = await RecordClient(gateway, "b", str).read_range(*get_key_range(""))
@@ -297,13 +297,13 @@ async def test_damaged_log_ends_at_its_last_valid_record(settings):
 
 
 async def test_learner_is_not_replaced_on_a_report_from_before_its_join(settings):
-    learner = Member(2, [settings.get_peer_url("c")], is_learner=True)
+    learner = EtcdMember(2, [settings.get_peer_url("c")], is_learner=True)
     sponsor = MemberReport("b", "", is_stopped=False, members=[learner])
     later_sponsor = replace(sponsor, members=[replace(learner, is_learner=False)])
     rounds = [[sponsor, MemberReport("c", "", is_stopped=True)], [later_sponsor]]
     peers = SimpleNamespace(collect_reports=lambda: asyncio.sleep(0, rounds.pop(0)))
     directory = MemberDirectory(settings.data_directory, settings.cluster_id)
-    supervisor = Supervisor(settings, directory, peers, None, False)
+    supervisor = MemberSupervisor(settings, directory, peers, None, False)
     action, _ = await supervisor._wait_for_gate()
     await supervisor.close()
     assert action == Join([later_sponsor])

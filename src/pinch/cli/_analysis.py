@@ -8,7 +8,7 @@ analysis_argument = click.argument(
 
 
 class AnalysisCommand(click.Command):
-    """Its options may precede or follow its first argument. From the second on, every word is an argument."""
+    """Options may precede or follow the first argument. From the second on, every word is an argument."""
 
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:
         options = [parameter for parameter in self.params if isinstance(parameter, click.Option)]

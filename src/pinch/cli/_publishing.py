@@ -20,7 +20,7 @@ from pinch.model.protocol import MAX_MESSAGE_CHARACTERS
 from pinch.tools.publisher.options import PublishOptions, PublishResult
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.publish import publish_source
-from pinch.tools.publisher.source import Source
+from pinch.tools.publisher.source import PublishSource
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
 
 into_option = click.option(
@@ -78,7 +78,9 @@ def print_skipped_paths(source: PathFilter) -> None:
         print_notice(f"skipped Pinch's own state in {summarize_paths(paths)}")
 
 
-def publish_and_print(source: Source, name: str, options: PublishOptions, as_json: bool) -> PublishResult:
+def publish_and_print(
+    source: PublishSource, name: str, options: PublishOptions, as_json: bool
+) -> PublishResult:
     config = load_client_config()
     interrupt_on_sigterm()
     started_at = time.monotonic()

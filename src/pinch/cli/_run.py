@@ -47,8 +47,8 @@ def run_command(
     placeholder: str | None,
     report_file: BinaryIO | None,
 ) -> NoReturn:
-    """The parameters are those of OPTIONS. It exits the process, unless it raises PinchError."""
-    started_at, run_id = time.time() - time.process_time(), create_run_id()  # It includes the imports.
+    """Exit the process, or raise PinchError. The parameters are those of OPTIONS."""
+    started_at, run_id = time.time() - time.process_time(), create_run_id()  # Before the imports.
     task = None
     try:
         options = RunOptions(

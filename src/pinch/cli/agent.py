@@ -33,14 +33,14 @@ def command() -> None:
 def serve_runs(cache_budget: str | None, max_runs: int | None, detach: bool) -> None:
     """Start the shared agent. Runs that give no cache budget of their own then use it."""
     from pinch.worker.shared_agent.job_process import find_job_pid
-    from pinch.worker.shared_agent.supervisor import Supervisor
+    from pinch.worker.shared_agent.supervisor import SharedAgent
 
     if detach and find_job_pid() == os.getpid():
         raise UsageError(
             "with --detach, the agent would exit at once, because no other process on this node represents "
             "its batch job: start it in the job's script, or use `srun pinch agent serve &`"
         )
-    supervisor = Supervisor(None if cache_budget is None else parse_size(cache_budget), max_runs)
+    supervisor = SharedAgent(None if cache_budget is None else parse_size(cache_budget), max_runs)
     if detach and os.fork():
         os._exit(0)
     if detach:

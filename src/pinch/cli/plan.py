@@ -32,7 +32,7 @@ from pinch.worker.reports.formatting import format_duration, format_share, print
 from pinch.worker.reports.history import iterate_runs
 
 if TYPE_CHECKING:
-    from pinch.tools.planning.estimate import Estimate
+    from pinch.tools.planning.estimate import RunEstimate
 
 MIN_BYTES_PER_SECOND = 1_000_000
 RECENT_RUN_COUNT = 20
@@ -75,7 +75,7 @@ def command(
     from pinch.tools.planning.download import download_trace
     from pinch.tools.planning.estimate import create_estimate
 
-    if cache_budget is not None:  # It may be for another machine, so this one's disk does not matter.
+    if cache_budget is not None:  # The budget may be another machine's, so the local disk is ignored.
         budget = divide_budget(parse_size(cache_budget), get_max_memory_bytes())
     elif is_scratch_disk_hung():
         print_notice(f"{HUNG_DISK_MESSAGE}, so the estimate has no disk tier. {HUNG_DISK_REMEDY}")
@@ -113,7 +113,7 @@ def find_measured_bandwidth() -> float:
     return initial_rate
 
 
-def print_estimate(estimate: "Estimate") -> None:
+def print_estimate(estimate: "RunEstimate") -> None:
     costs = [cost for cost in (estimate.with_trace, estimate.without_trace) if cost]
     sizes = dict.fromkeys(map(format_size, sorted(cost.bytes_fetched for cost in costs)))
     stalls = dict.fromkeys(map(format_duration, sorted(cost.stall_seconds for cost in costs)))

@@ -30,7 +30,7 @@ from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.local_source import EmptySource, LocalSource
 from pinch.tools.publisher.options import PublishOptions
 from pinch.tools.publisher.output_deletions import DeletionChecker
-from pinch.tools.publisher.source import Source
+from pinch.tools.publisher.source import PublishSource
 from pinch.tools.publisher.virtual_datasets import check_published_output
 from pinch.worker.ipc.enclosing_run import pin_reference
 
@@ -153,7 +153,7 @@ def command(
     location = convert_file_url(locations[0]) if locations else None
     if (files_from is not None or sha256) and not URL_PATTERN.match(location or ""):
         raise UsageError("--files-from and --sha256 apply to a SOURCE that is a URL, and not a file:// one")
-    source: Source
+    source: PublishSource
     if location is None:
         source = EmptySource()
     elif URL_PATTERN.match(location):

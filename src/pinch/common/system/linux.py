@@ -15,7 +15,6 @@ MS_RDONLY, MS_NOSUID, MS_NODEV, MS_REC, MS_SLAVE = 1, 2, 4, 1 << 14, 1 << 19
 RWF_NOWAIT = 8
 TCP_NOTSENT_LOWAT = 25
 
-_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _MFD_CLOEXEC = 1
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_CAPBSET_DROP = 1, 15, 24
 _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 36, 38
@@ -85,16 +84,6 @@ def mount_file_system(
     kind: str, directory: str, flags: int, options: str = "", source: str = "pinch"
 ) -> None:
     call_libc("mount", source.encode(), os.fsencode(directory), kind.encode(), flags, options.encode())
-
-
-def exchange_paths(first: str, second: str) -> None:
-    """Raises OSError, also before glibc 2.28."""
-    try:
-        call_libc(
-            "renameat2", _AT_FDCWD, os.fsencode(first), _AT_FDCWD, os.fsencode(second), _RENAME_EXCHANGE
-        )
-    except AttributeError as error:
-        raise OSError(str(error)) from None
 
 
 def unshare_namespaces(flags: int) -> None:

@@ -14,7 +14,7 @@ class Backup(msgspec.Struct, frozen=True):
     records: dict[str, bytes]
     format_version: Literal[1] = 1
     revision: int = 0
-    """Of the last write before the backup, or before a recovery from one disk. 0 if it is unknown."""
+    """The last write's revision before the backup, or before a recovery from one disk. 0 if unknown."""
 
     @property
     def date(self) -> str:

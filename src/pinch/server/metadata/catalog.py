@@ -30,7 +30,7 @@ from pinch.model.names import DIGEST_PREFIX_PATTERN, is_immutable_version
 from pinch.model.ownership import Placement
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Version
 from pinch.model.studies import Seal, StudyState, TaskRecord
-from pinch.server.metadata.deduplication import REQUEST_PREFIX, Outcome, RequestGuard, encode_outcome
+from pinch.server.metadata.deduplication import REQUEST_PREFIX, RequestGuard, RequestOutcome, encode_outcome
 from pinch.server.metadata.restores import (
     NO_PLACEMENT_MESSAGE,
     check_collection_hold,
@@ -312,7 +312,7 @@ class Catalog:
             ]
             if not equal_versions and request.nonce and (earlier := await self._store.get(nonce_key)):
                 # One publisher creates at most one version, even if that has been deleted since.
-                equal_versions = [decode_message(decode_record(earlier, Outcome).body, Version)]
+                equal_versions = [decode_message(decode_record(earlier, RequestOutcome).body, Version)]
             if equal_versions:
                 result = CommitResult(equal_versions[-1], is_new=False)
                 await self._commit(guard, {}, {}, result=result)

@@ -54,7 +54,7 @@ class DatasetIndex:
     def __init__(self, load_pages: PageLoader) -> None:
         self.prefixes: Prefixes = np.empty(0, np.uint64)  # Sorted. Includes the pages.
         self.pages: set[ChunkReference] = set()
-        self.errors: dict[int, str] = {}  # Of the versions whose manifest is unreadable, by number.
+        self.errors: dict[int, str] = {}  # Why a manifest is unreadable, by version number.
         self._load_pages = load_pages
         self._numbers: set[int] = set()
 

@@ -33,7 +33,7 @@ Replay = Callable[[bytes], Awaitable[web.StreamResponse]]
 """Builds the response from an encoded result."""
 
 
-class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
+class RequestOutcome(msgspec.Struct, frozen=True, omit_defaults=True):
     created_at: int  # Unix time.
     body: bytes  # The encoded result or, unless the status is 200, the refusal's text.
     status: int = 200
@@ -41,12 +41,12 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class _DuplicateRequestError(Exception):
-    def __init__(self, outcome: Outcome) -> None:
+    def __init__(self, outcome: RequestOutcome) -> None:
         self.outcome = outcome
 
 
 def encode_outcome(result: object) -> bytes:
-    return msgspec.msgpack.encode(Outcome(int(time.time()), msgspec.msgpack.encode(result)))
+    return msgspec.msgpack.encode(RequestOutcome(int(time.time()), msgspec.msgpack.encode(result)))
 
 
 class RequestGuard:
@@ -85,12 +85,12 @@ class RequestGuard:
         if is_committed:
             self.is_recorded = True
         elif self._key and (record := await self._store.get(self._key)):
-            raise _DuplicateRequestError(decode_message(record.value, Outcome))
+            raise _DuplicateRequestError(decode_message(record.value, RequestOutcome))
         return is_committed
 
     async def record_outcome(self, body: bytes, status: int) -> None:
         """Commit an outcome that has no effect, unless the request has one."""
-        value = msgspec.msgpack.encode(Outcome(int(time.time()), body, status))
+        value = msgspec.msgpack.encode(RequestOutcome(int(time.time()), body, status))
         while not self.is_recorded:
             await self.check_result(await self._store.commit({self._key: ABSENT}, {self._key: value}))
 
@@ -154,7 +154,8 @@ class Deduplicator:
             record.key
             for record in records
             if record.revision <= self._observed_revision
-            and time.time() - decode_message(record.value, Outcome).created_at > OUTCOME_LIFETIME_SECONDS
+            and time.time() - decode_message(record.value, RequestOutcome).created_at
+            > OUTCOME_LIFETIME_SECONDS
         ]
         for start in range(0, len(keys), MAX_TRANSACTION_KEYS):
             await self._store.commit(deletes=keys[start : start + MAX_TRANSACTION_KEYS])

@@ -15,7 +15,7 @@ from pinch.server.metadata.store.interface import KeyValueStore
 
 EPOCHS_PER_GENERATION = 10**9
 VERSIONS_PER_GENERATION = 10**6
-COLLECTION_HOLD_KEY = "collection-hold"  # Its value is the backup's date, as text.
+COLLECTION_HOLD_KEY = "collection-hold"  # The record's value is the backup's date, as text.
 # Where a recovery from one replica's disk moves the placement. The catalog is then unusable until a restore.
 UNCONFIRMED_PLACEMENT_KEY = "unconfirmed-placement"
 DELETION_HOLD_KEY = "deletion-hold"

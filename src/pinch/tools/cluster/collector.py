@@ -68,7 +68,7 @@ class DigestSet:
 
 
 @dataclass
-class _Progress:
+class _CollectionProgress:
     """What an attempt keeps from the earlier ones, since a migration changes the epoch every few seconds.
 
     Both the digests of a version that was deleted meanwhile and a range that is skipped only retain garbage.
@@ -83,7 +83,7 @@ async def collect_garbage(
     metadata: MetadataClient, dataset_name: str, force: bool = False
 ) -> CollectionResult:
     """Delete the chunks that no version references. With `force`, unfinished publishes lose theirs too."""
-    result, progress = CollectionResult(), _Progress()
+    result, progress = CollectionResult(), _CollectionProgress()
     errors: list[PinchError] = []
     failed_attempt_count = 0  # Since the last that made progress.
     while failed_attempt_count < MAX_ATTEMPT_COUNT:
@@ -112,10 +112,10 @@ async def begin_collection(metadata: MetadataClient, dataset_name: str, force: b
 
 
 async def find_live_digests(
-    metadata: MetadataClient, collection: Collection, progress: _Progress | None = None
+    metadata: MetadataClient, collection: Collection, progress: _CollectionProgress | None = None
 ) -> DigestSet:
     """Return the digests of every live manifest's pages and chunks, or raise if a page cannot be verified."""
-    progress = progress or _Progress()
+    progress = progress or _CollectionProgress()
     live_digests = progress.live_digests
 
     def mark_page(reference: ChunkReference, page: Page) -> None:

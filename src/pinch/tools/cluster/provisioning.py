@@ -68,7 +68,7 @@ class ClusterCredentials(msgspec.Struct, frozen=True):
 
 
 def create_replica(name: str, address: str) -> Replica:
-    """Its etcd member uses the next port."""
+    """The replica's etcd member uses the port after that of `address`."""
     host, port = parse_new_address(address)
     etcd_address = format_address(host, port + 1)
     parse_address(etcd_address)

@@ -82,7 +82,7 @@ def check_cache(budget_bytes: int | None) -> Finding:
             )
             return Finding("Scratch space", "ok", detail)
         if is_scratch_disk_hung():
-            create_budget_without_disk(budget_bytes)  # It raises if a run would be refused.
+            create_budget_without_disk(budget_bytes)  # Raises AdmissionError if a run would be refused.
             detail = f"{HUNG_DISK_MESSAGE}, so a run has no disk tier"
             return Finding("Scratch space", "warning", detail, HUNG_DISK_REMEDY)
         directory, budget = get_cache_directory(), resolve_budget(budget_bytes)

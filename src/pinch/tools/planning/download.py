@@ -22,13 +22,13 @@ PROBED_NODE_COUNT = 4
 PROBE_TIMEOUT_SECONDS = 2
 
 
-class Download(NamedTuple):
-    admission: Admission  # Its first trace is the sampled one.
+class DownloadedTrace(NamedTuple):
+    admission: Admission  # admission.traces[0] is the sampled trace.
     sample: TraceSample
     round_trip_seconds: float
 
 
-async def download_trace(metadata: MetadataClient, reference: str, query: TraceQuery) -> Download:
+async def download_trace(metadata: MetadataClient, reference: str, query: TraceQuery) -> DownloadedTrace:
     async with open_fetcher(metadata, reference, TIMEOUT_SECONDS, query) as fetcher:
         admission = fetcher.registration.admission
         metadata = MetadataClient(await fetcher.get_http_client(), metadata.addresses)
@@ -37,7 +37,7 @@ async def download_trace(metadata: MetadataClient, reference: str, query: TraceQ
     addresses = [node.address for node in random.sample(nodes, min(len(nodes), PROBED_NODE_COUNT))]
     # The replica that has just answered stands in for storage nodes that this machine cannot reach.
     round_trips = [await time_connection(address) for address in (metadata.addresses[0], *addresses)]
-    return Download(admission, sample, min(round_trips))
+    return DownloadedTrace(admission, sample, min(round_trips))
 
 
 async def sample_best_trace(metadata: MetadataClient, admission: Admission) -> TraceSample:

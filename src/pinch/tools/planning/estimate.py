@@ -14,7 +14,7 @@ from pinch.policy.simulator.baselines import count_belady_misses, get_read_keys
 from pinch.policy.simulator.link import LinkProfile
 from pinch.policy.simulator.simulation import Result, Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
-from pinch.tools.planning.download import Download
+from pinch.tools.planning.download import DownloadedTrace
 from pinch.tools.planning.sample import TraceSample
 from pinch.worker.agent.earlier_runs import check_earlier_runs
 from pinch.worker.ipc.settings import RunInputs
@@ -27,7 +27,7 @@ class Cost(msgspec.Struct):
     stall_seconds: float
 
 
-class Estimate(msgspec.Struct):
+class RunEstimate(msgspec.Struct):
     version: str
     version_bytes: int
     is_same_command: bool  # The trace is of the same code, arguments and version.
@@ -45,13 +45,13 @@ class Estimate(msgspec.Struct):
 
 
 def create_estimate(
-    download: Download,
+    download: DownloadedTrace,
     query: TraceQuery,
     inputs: RunInputs | None,
     budget: Budget,
     max_fetch_bytes: int,
     link: LinkProfile,
-) -> Estimate:
+) -> RunEstimate:
     version, traces, sample = download.admission.version, download.admission.traces, download.sample
     trace = traces[0]
     is_same_command = (trace.query.command_key, trace.version_number) == (query.command_key, version.number)
@@ -61,7 +61,7 @@ def create_estimate(
         check_earlier_runs(traces, query, inputs, version.number, max_fetch_bytes)
     except AdmissionError as error:
         refusal = str(error)
-    return Estimate(
+    return RunEstimate(
         version=version.label,
         version_bytes=version.size,
         is_same_command=is_same_command,

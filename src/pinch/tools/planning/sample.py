@@ -66,7 +66,7 @@ class TraceSample:
         self.segment_count = 0
         self.read_count = 0
         self.compute_seconds = 0.0
-        self.file_sizes: dict[bytes, int] = {}  # Of the kept segments.
+        self.file_sizes: dict[bytes, int] = {}  # The files in the kept segments, by path.
         self._block_count = 0
         self._segment_stride = math.ceil(segment_count / WINDOW_COUNT)
         self._segments: list[Segment] = []

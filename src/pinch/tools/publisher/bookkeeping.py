@@ -10,7 +10,7 @@ import msgspec
 
 from pinch.worker.outputs.record import OUTPUT_RECORD_NAME, RESULTS_RECORD_NAME, load_record
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
-from pinch.worker.outputs.state import State, format_adopt_command, load_state
+from pinch.worker.outputs.state import OutputState, format_adopt_command, load_state
 
 EXPORT_MARKER_NAME = b".pinch-export.partial"  # In the destination of an export that has not finished.
 PARTIAL_NAME_PATTERN = re.compile(rb"\.pinch-([0-9a-f]{24}|export)\.partial\Z")
@@ -74,7 +74,7 @@ class OutputError(Exception):
     """Why the files of an output directory are not a run's result."""
 
 
-def load_output_state(directory: bytes) -> State | None:
+def load_output_state(directory: bytes) -> OutputState | None:
     """Return None unless `directory` is an output directory. Raises OutputError."""
     if not os.path.isdir(os.path.join(directory, OVERLAY_NAME)):
         return None

@@ -28,7 +28,7 @@ from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.manifest_merge import Edit, list_content_keys, merge_edits
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
-from pinch.tools.publisher.spool import BlobTable, FileTable
+from pinch.tools.publisher.spool import BlobTable, SourceFileTable
 
 LOOKUP_BATCH_SIZE = 4096
 
@@ -68,7 +68,7 @@ class DerivedManifestWriter(ManifestWriter, abc.ABC):
 class ManifestEditor(DerivedManifestWriter):
     """For `pinch publish --base`, which merges directories."""
 
-    def __init__(self, database: sqlite3.Connection, files: FileTable, derivation: Derivation) -> None:
+    def __init__(self, database: sqlite3.Connection, files: SourceFileTable, derivation: Derivation) -> None:
         super().__init__(database, derivation.directory)
         self.derivation = derivation
         self.repeated_time_ns = 0  # If it is set, the derivation repeats an earlier one with that time_ns.

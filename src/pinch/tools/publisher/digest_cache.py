@@ -115,5 +115,5 @@ class DigestCache:
 
 
 def _compute_checksum(piece: Piece, digest: bytes) -> bytes:
-    """It covers the digest too, so that a damaged row is a miss."""
+    """The checksum covers `digest` too, so that a damaged row is a miss."""
     return blake3(msgspec.msgpack.encode((piece.file, piece.chunk_index, digest))).digest(CHECKSUM_BYTES)

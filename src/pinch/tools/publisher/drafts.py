@@ -21,8 +21,8 @@ from pinch.tools.publisher.inherited import list_lost_paths
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.options import PublishOptions
 from pinch.tools.publisher.registration import AttemptLog
-from pinch.tools.publisher.source import Source
-from pinch.tools.publisher.spool import FileTable
+from pinch.tools.publisher.source import PublishSource
+from pinch.tools.publisher.spool import SourceFileTable
 from pinch.tools.publisher.versions import VersionClient
 from pinch.tools.saving.provenance import select_inherited_items
 
@@ -30,8 +30,8 @@ ChangeChecker = Callable[[Change], None]
 
 
 class PublishInput(NamedTuple):
-    source: Source
-    files: FileTable  # The first scan of `source`.
+    source: PublishSource
+    files: SourceFileTable  # The first scan of `source`.
     database: sqlite3.Connection
     cache: DigestCache
     options: PublishOptions

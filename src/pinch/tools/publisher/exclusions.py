@@ -36,7 +36,7 @@ def iterate_ancestors(path: AnyStr) -> Iterator[AnyStr]:
         path = parent
 
 
-class _Pattern:
+class _ExclusionPattern:
     def __init__(self, text: str, directory: str | None, base: str, follows_symlinks: bool) -> None:
         if not text.strip():
             raise UsageError("the value of --exclude is empty")
@@ -135,7 +135,8 @@ class Exclusions:
         self._base = os.fsdecode(base)
         self._follows_symlinks = follows_symlinks
         self._patterns = [
-            _Pattern(text, self._directory, self._base, follows_symlinks) for text in dict.fromkeys(patterns)
+            _ExclusionPattern(text, self._directory, self._base, follows_symlinks)
+            for text in dict.fromkeys(patterns)
         ]
         self._unused = list(self._patterns)
         self._name_expression = _compile_globs(name for item in self._patterns for name in item.names)
@@ -211,7 +212,7 @@ class Exclusions:
         ]
         return True
 
-    def _is_present(self, pattern: _Pattern) -> bool:
+    def _is_present(self, pattern: _ExclusionPattern) -> bool:
         """A scan does not visit what lies below an excluded directory, but its path is no mistake."""
         for path in pattern.paths if self._directory is not None else ():
             relative_path = find_relative_path(f"/{self._base}", f"/{path}")

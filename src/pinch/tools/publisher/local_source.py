@@ -13,7 +13,7 @@ from pinch.tools.publisher.source import (
     COARSE_TIMESTAMP_TICK_SECONDS,
     TIMESTAMP_TICK_SECONDS,
     Piece,
-    Source,
+    PublishSource,
     SourceFile,
     Tracking,
     create_directory,
@@ -23,7 +23,7 @@ from pinch.tools.publisher.source import (
 from pinch.tools.publisher.source_filter import SourceFilter
 
 
-class LocalSource(Source):
+class LocalSource(PublishSource):
     def __init__(
         self,
         directory: Path,
@@ -56,8 +56,8 @@ class LocalSource(Source):
         wait_for_timestamp_tick(latest_ctime_ns, TIMESTAMP_TICK_SECONDS)
 
 
-class EmptySource(Source):
-    """Of a publish that only removes paths."""
+class EmptySource(PublishSource):
+    """The source of a publish that only removes paths."""
 
     def __init__(self) -> None:
         self.root, self.identity = b"", ""

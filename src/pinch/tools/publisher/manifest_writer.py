@@ -39,7 +39,7 @@ class ManifestWriter:
         self.pending_chunks: list[ChunkReference] = []  # Not from the source, no pages, and not yet uploaded.
         self._contents = BlobTable(database, "contents")  # The items that follow all entries.
         self._builder = ManifestBuilder(self._add_page)
-        self._content = b""  # Of the current entry or segment.
+        self._content = b""  # The chunk digests of the current entry or segment.
         self._root: PageReference | None = None
 
     def get_version_path(self, source_path: bytes) -> bytes:

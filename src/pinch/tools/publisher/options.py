@@ -31,7 +31,7 @@ class PublishOptions(NamedTuple):
     derivation: Derivation | None = None
     provenance: Provenance | None = None
     message: str = ""
-    seal: Seal | None = None  # Of a study's commit, which creates a version even if only provenance changes.
+    seal: Seal | None = None  # A study's batch. It creates a version even if only provenance changes.
     allows_removal: bool = False
     removes_damaged: bool = False  # Also remove each inherited file that has a lost chunk.
     verifies_base: bool = False  # The nodes first hash every file of the dataset.

@@ -13,11 +13,11 @@ from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.path_filter import is_git_repository
 from pinch.tools.publisher.source import create_source_error
-from pinch.worker.outputs.state import Change
+from pinch.worker.outputs.state import OutputChange
 
 
 class DeletionChecker:
-    """It applies if the source is added to the run's own dataset, at the paths that it had in the run."""
+    """Checks a source that is added to the run's own dataset, at the paths that it had in the run."""
 
     def __init__(self, source: LocalSource, dataset_name: str, derivation: Derivation) -> None:
         self._source = source
@@ -37,7 +37,7 @@ class DeletionChecker:
             root for root in map(self._find_common_root, paths) if root and not self._is_settled(root)
         }
 
-    def _load_changes(self, dataset_name: str) -> Iterable[Change]:
+    def _load_changes(self, dataset_name: str) -> Iterable[OutputChange]:
         root, suffix = os.path.realpath(self._source.root), b"/" + self._prefix if self._prefix else b""
         if not root.endswith(suffix) or self._source.path_filter.exclusions.is_excluded(OVERLAY_NAME):
             return ()

@@ -10,7 +10,7 @@ MAX_LISTED_PATH_COUNT = 5
 
 
 def is_git_repository(path: bytes) -> bool:
-    """It holds remote URLs, which may have credentials, deleted files, and every annexed file once more."""
+    """A .git holds remote URLs with credentials, deleted files, and a second copy of annexed files."""
     return os.path.basename(path) == b".git"
 
 

@@ -43,8 +43,8 @@ from pinch.tools.publisher.manifest_writer import ManifestSummary
 from pinch.tools.publisher.options import PublishOptions, PublishResult
 from pinch.tools.publisher.publish_id import PublishIds
 from pinch.tools.publisher.registration import AttemptLog, RegistrationClient, get_registration_path
-from pinch.tools.publisher.source import PlaceholderError, Source, list_placeholders
-from pinch.tools.publisher.spool import FileTable, PieceTable, open_spool
+from pinch.tools.publisher.source import PlaceholderError, PublishSource, list_placeholders
+from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
 from pinch.tools.publisher.transfer import Transfer
 from pinch.tools.publisher.versions import VersionClient
 
@@ -69,7 +69,7 @@ def publish_directory(
 
 
 def publish_source(
-    config: ClientConfig, source: Source, dataset_name: str, options: PublishOptions
+    config: ClientConfig, source: PublishSource, dataset_name: str, options: PublishOptions
 ) -> PublishResult:
     """Publish the tree and return once the version is saved.
 
@@ -90,7 +90,7 @@ def publish_source(
         ) as reserved_id,
     ):
         options.report_progress("scanning", 0, 0)
-        files = FileTable(database, source.scan_files())
+        files = SourceFileTable(database, source.scan_files())
         exclusions = source.path_filter.exclusions
         options.report_unused_patterns(exclusions.check_unused_patterns(os.fsdecode(source.root)))
         source.prepare_reads(files.iterate_in_scan_order(), files.latest_ctime_ns)
@@ -146,7 +146,7 @@ class _Pipeline:
         )
         self._confirmer = ChunkConfirmer(self._transfer, self._manifest, self._versions, options)
         self._fetcher: ChunkFetcher | None = None
-        self._summary: ManifestSummary | None = None  # Of the last uploaded manifest.
+        self._summary: ManifestSummary | None = None  # Describes the last uploaded manifest.
         self._base: Version | None = None  # The version that _summary is derived from.
         self._previous_version: Version | None = None
         self._changes: ChangeSummary | None = None  # Since _previous_version.
@@ -258,7 +258,7 @@ class _Pipeline:
         )
 
     async def _commit_version(self) -> CommitResult:
-        attempt_seconds = 0.0  # Of the last attempt that has lost a race, perhaps because its lease expired.
+        attempt_seconds = 0.0  # The duration of the last conflicting attempt, whose lease may have expired.
         prepare_commit = partial(self._prepare_commit, uuid.uuid4().hex)
         while True:
             self._options.report_progress("waiting for other publishes", 0, 0)

@@ -91,15 +91,15 @@ class Tracking(enum.IntEnum):
 
 
 PieceReader = Callable[[list[Piece]], Iterable[tuple[bytes, Tracking]]]
-"""It is sent to the transfer processes, so it must be picklable."""
+"""A reader is sent to the transfer processes, so it must be picklable."""
 
 
-class Source(abc.ABC):
+class PublishSource(abc.ABC):
     root: bytes  # Precedes a path in messages.
     identity: str  # Equal for the same source in a later command.
     path_filter: PathFilter
     read_pieces: PieceReader
-    has_path: Callable[[bytes], bool]  # It is picklable too.
+    has_path: Callable[[bytes], bool]  # Must be picklable too.
     batch_piece_count: int | None = None  # A lower limit than the default, if each read is costly.
     mounted_label = ""  # NAME@NUMBER, if the source is in a mount of that version.
     mount_id = ""  # Unique to that mount, if the kernel shows it.
@@ -209,7 +209,7 @@ def refuse_placeholder(root: bytes, file: SourceFile, data: bytes, has_path: Cal
         raise PlaceholderError(f"cannot publish {path}: it is {description}, or pass --exclude")
 
 
-def list_placeholders(source: Source, files: Iterable[SourceFile]) -> list[str]:
+def list_placeholders(source: PublishSource, files: Iterable[SourceFile]) -> list[str]:
     """Return an error message for each of the first placeholders, and one for the number of the rest."""
     messages, count = [], 0
     for file in files:

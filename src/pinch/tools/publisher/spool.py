@@ -30,7 +30,7 @@ def open_spool() -> Iterator[sqlite3.Connection]:
         raise PinchError(f"cannot write a temporary file: {error}; set TMPDIR to another directory") from None
 
 
-class FileTable:
+class SourceFileTable:
     """The result of a scan."""
 
     def __init__(self, database: sqlite3.Connection, files: Iterable[SourceFile]) -> None:

@@ -26,11 +26,11 @@ from pinch.tools.publisher.digest_cache import DigestCache
 from pinch.tools.publisher.manifest_writer import ManifestWriter
 from pinch.tools.publisher.source import (
     Piece,
-    Source,
+    PublishSource,
     create_source_error,
     verify_tree,
 )
-from pinch.tools.publisher.spool import FileTable, PieceTable
+from pinch.tools.publisher.spool import PieceTable, SourceFileTable
 from pinch.tools.publisher.threads import call_in_daemon_thread
 from pinch.tools.publisher.uploader import Uploader
 
@@ -45,8 +45,8 @@ class Transfer:
         self,
         pool: ProcessPool,
         registration: PublishRegistration,
-        source: Source,
-        files: FileTable,
+        source: PublishSource,
+        files: SourceFileTable,
         untracked_pieces: PieceTable,
         cache: DigestCache,
         manifest: ManifestWriter,

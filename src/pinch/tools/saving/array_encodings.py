@@ -14,7 +14,7 @@ from pinch.tools.publisher.exclusions import iterate_ancestors
 
 CHUNK_NAME_PATTERN = re.compile(rb"(c\.)?\d+(\.\d+)*")
 ARRAY_METADATA_NAMES = (b".zarray", b"zarr.json")
-# Of Zarr 2, and of Zarr 3. A later version may change the shape and add attributes.
+# The encoding fields of Zarr 2 and 3. A later version may change the shape and add attributes.
 ENCODING_FIELDS = ("dtype", "chunks", "compressor", "filters", "order")
 ENCODING_FIELDS_3 = ("data_type", "chunk_grid", "chunk_key_encoding", "codecs")
 PACKING_ATTRIBUTES = ("scale_factor", "add_offset")  # xarray applies them to the stored values.

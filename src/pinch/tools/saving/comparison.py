@@ -4,14 +4,14 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 
-class FileState(NamedTuple):
-    """Of a file, directory or symlink. Modification times are not compared."""
+class FileFingerprint(NamedTuple):
+    """What a save compares of a file, directory or symlink. The modification time is omitted."""
 
     mode: int
     digest: str | None  # See `compute_file_digest`.
 
 
-Tree = Mapping[bytes, FileState]
+Tree = Mapping[bytes, FileFingerprint]
 """The files by path. Trees that are compared may leave out any path that `origin` and `latest` have equal."""
 
 

@@ -10,7 +10,7 @@ from pinch.common.errors import NotFoundError, UsageError
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.saving.array_encodings import check_array_encodings, read_stored_file
-from pinch.tools.saving.comparison import FileState, find_conflicts
+from pinch.tools.saving.comparison import FileFingerprint, find_conflicts
 from pinch.tools.saving.run_view import RunView
 from pinch.tools.saving.source import RecordedSource
 from pinch.tools.saving.stored_files import iterate_subtrees, load_states
@@ -21,7 +21,7 @@ TreeFinder = Callable[[str], VersionTree | None]
 
 
 class SaveEdits(NamedTuple):
-    files: dict[bytes, FileState | None]  # The run's own files and deletions.
+    files: dict[bytes, FileFingerprint | None]  # The run's own files and deletions.
     restored_paths: set[bytes]  # The run has inherited them from `origin`, and the latest version differs.
     origin: VersionTree | None
 

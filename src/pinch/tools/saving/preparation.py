@@ -34,8 +34,8 @@ class OutsideChangesError(UsageError):
         self.file_paths = file_paths  # The same changes, with each new directory's files instead of it.
 
 
-class _History(NamedTuple):
-    trees: list[VersionTree]  # Of all versions of one dataset, the latest last.
+class _DatasetTrees(NamedTuple):
+    trees: list[VersionTree]  # One tree for each version of a dataset, the latest last.
 
     def find_tree(self, manifest_digest: str) -> VersionTree | None:
         """After a restore or a deletion, another number may have the run's content."""
@@ -45,7 +45,7 @@ class _History(NamedTuple):
 @contextlib.asynccontextmanager
 async def _open_history(
     metadata: MetadataClient, name: str, timeout_seconds: float
-) -> AsyncIterator[_History]:
+) -> AsyncIterator[_DatasetTrees]:
     async with contextlib.AsyncExitStack() as stack:
         trees = []
         with contextlib.suppress(NotFoundError):
@@ -54,7 +54,7 @@ async def _open_history(
             body = await metadata.send_request("GET", path, retry_seconds=timeout_seconds)
             versions = sorted(decode_message(body, list[Version]), key=lambda version: version.number)
             trees = [VersionTree(fetcher, version) for version in versions]
-        yield _History(trees)
+        yield _DatasetTrees(trees)
 
 
 async def prepare_save(

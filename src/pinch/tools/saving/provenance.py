@@ -20,7 +20,7 @@ from pinch.model.protocol import MAX_COMMAND_CHARACTERS
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.manifest_merge import Edit
-from pinch.tools.saving.comparison import FileState
+from pinch.tools.saving.comparison import FileFingerprint
 from pinch.tools.saving.run_directory import RunDirectory
 from pinch.tools.saving.stored_files import iterate_subtrees, load_states
 
@@ -32,7 +32,7 @@ WRITER_ID_BYTES = 16
 T = TypeVar("T")
 
 
-class Writer(msgspec.Struct, frozen=True, omit_defaults=True):
+class WriterRun(msgspec.Struct, frozen=True, omit_defaults=True):
     """A run, as the process that has uploaded its results states it."""
 
     run_id: str
@@ -40,7 +40,7 @@ class Writer(msgspec.Struct, frozen=True, omit_defaults=True):
     command: str  # Quoted for a shell.
     user: str
     ended_at: float  # Unix time. 0 if it is unknown.
-    has_earlier_runs: bool = False  # It has continued their output directory, so a file may be theirs.
+    has_earlier_runs: bool = False  # The run has continued an output directory with earlier runs' files.
     is_adopted: bool = False  # The user has accepted the files, which may have been changed after the run.
     task_name: str = ""
     attempt_number: int = 0
@@ -52,17 +52,17 @@ class Writer(msgspec.Struct, frozen=True, omit_defaults=True):
 
 class Attribution(msgspec.Struct, frozen=True, array_like=True):
     writer_id: bytes
-    state: FileState
+    state: FileFingerprint
 
 
-def describe_writer(directory: RunDirectory, user: str) -> Writer:
+def describe_writer(directory: RunDirectory, user: str) -> WriterRun:
     run, state = directory.run, directory.state
     command = shlex.join(run.command)
     if len(command) > MAX_COMMAND_CHARACTERS:
         command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
     inputs = run.input_versions | (state.input_versions if state else {})
     has_earlier_runs = state is not None and (state.previous_writer_id is not None or not state.writer_run_id)
-    return Writer(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs, run.is_adopted)
+    return WriterRun(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs, run.is_adopted)
 
 
 def create_item(key: bytes, value: object) -> Edit:
@@ -70,7 +70,7 @@ def create_item(key: bytes, value: object) -> Edit:
     return key, None if value is None else Entry(0, 0, 0, msgspec.msgpack.encode(value))
 
 
-def create_items(writer: Writer, states: Mapping[bytes, FileState | None]) -> list[Edit]:
+def create_items(writer: WriterRun, states: Mapping[bytes, FileFingerprint | None]) -> list[Edit]:
     """Attribute each path to `writer`. A path without a state loses its attribution."""
     writer_id = writer.compute_id()
     return [
@@ -125,11 +125,13 @@ async def load_attributions(tree: VersionTree | None, roots: Iterable[bytes]) ->
     return await _load_items(tree, ATTRIBUTION_PREFIX, bounds, Attribution)
 
 
-async def load_writers(tree: VersionTree | None, ids: Iterable[bytes] | None = None) -> dict[bytes, Writer]:
+async def load_writers(
+    tree: VersionTree | None, ids: Iterable[bytes] | None = None
+) -> dict[bytes, WriterRun]:
     """Return the writers with these IDs, by default all."""
     if ids is None:
-        return await _load_items(tree, WRITER_PREFIX, [_get_prefix_bounds(WRITER_PREFIX)], Writer)
-    return await _load_items(tree, WRITER_PREFIX, _list_key_bounds(WRITER_PREFIX, ids), Writer)
+        return await _load_items(tree, WRITER_PREFIX, [_get_prefix_bounds(WRITER_PREFIX)], WriterRun)
+    return await _load_items(tree, WRITER_PREFIX, _list_key_bounds(WRITER_PREFIX, ids), WriterRun)
 
 
 async def load_dependencies(tree: VersionTree | None, writer_ids: Iterable[bytes]) -> dict[bytes, bytes]:
@@ -138,7 +140,7 @@ async def load_dependencies(tree: VersionTree | None, writer_ids: Iterable[bytes
     return await _load_items(tree, DEPENDENCIES_PREFIX, bounds, bytes)
 
 
-async def find_writer(tree: VersionTree, path: bytes) -> Writer:
+async def find_writer(tree: VersionTree, path: bytes) -> WriterRun:
     """Raises UsageError unless one recorded run has written all files at and below `path`, as they are."""
     root = (await tree.resolve_file(path)).path
     states = await load_states(tree, [item async for item in iterate_subtrees(tree, [root])])

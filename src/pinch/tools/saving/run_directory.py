@@ -22,7 +22,7 @@ from pinch.worker.outputs.record import (
 )
 from pinch.worker.outputs.results import decode_report_path, lock_descriptor
 from pinch.worker.outputs.snapshot import FAILED_NAME, STATE_DIRECTORY_NAME, has_unfinished_writes
-from pinch.worker.outputs.state import State, check_complete, format_adopt_command, load_state
+from pinch.worker.outputs.state import OutputState, check_complete, format_adopt_command, load_state
 from pinch.worker.reports.history import RecordedRun, find_run
 
 
@@ -30,7 +30,7 @@ class RunDirectory(NamedTuple):
     path: str
     run: RunSummary
     files: dict[bytes, RecordedFile]  # By relative path.
-    state: State | None  # None for a results directory.
+    state: OutputState | None  # None for a results directory.
 
     @property
     def record_name(self) -> str:

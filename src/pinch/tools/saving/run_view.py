@@ -9,19 +9,19 @@ from urllib.parse import unquote_to_bytes
 from pinch.common.errors import UsageError
 from pinch.model.manifest import join_path
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.saving.comparison import FileState
+from pinch.tools.saving.comparison import FileFingerprint
 from pinch.tools.saving.replacement import DIRECTORY_MODE, list_parents
-from pinch.tools.saving.selection import Selection
+from pinch.tools.saving.selection import SaveScope
 from pinch.tools.saving.stored_files import iterate_subtrees, load_states
 from pinch.worker.outputs.record import RecordedFile, compute_file_digest
-from pinch.worker.outputs.state import Change
+from pinch.worker.outputs.state import OutputChange
 
 
 class RunView(NamedTuple):
     """Every path that is not in `files` is as in the run's version."""
 
-    files: dict[bytes, FileState | None]  # What the run has written, and None for what it has deleted.
-    changed_paths: set[bytes]  # Those that differ from the run's version.
+    files: dict[bytes, FileFingerprint | None]  # What the run has written, and None for what it has deleted.
+    changed_paths: set[bytes]  # The paths that differ from the run's version.
     replaced_roots: set[bytes]  # What the run has removed or rewritten as a whole.
 
 
@@ -29,25 +29,25 @@ async def compute_results_view(
     origin: VersionTree | None, recorded_files: dict[bytes, RecordedFile], directory: bytes
 ) -> RunView:
     """Return the view in which `directory` has exactly the results."""
-    files: dict[bytes, FileState | None] = {
+    files: dict[bytes, FileFingerprint | None] = {
         path: None async for path in iterate_subtrees(origin, [directory])
     }
-    files[directory] = FileState(DIRECTORY_MODE, compute_file_digest([]))
+    files[directory] = FileFingerprint(DIRECTORY_MODE, compute_file_digest([]))
     for path, file in recorded_files.items():
-        files[join_path(directory, path)] = FileState(file.mode, file.digest)
+        files[join_path(directory, path)] = FileFingerprint(file.mode, file.digest)
     return RunView(files, set(files), {directory})
 
 
 async def compute_output_view(
     origin: VersionTree,
     recorded_files: dict[bytes, RecordedFile],
-    changes: list[Change],
-    selection: Selection,
+    changes: list[OutputChange],
+    selection: SaveScope,
 ) -> RunView:
     """Return what the run saw under {data}. Raises UsageError for a change that a save cannot represent."""
     hidden_roots = {unquote_to_bytes(change.path) for change in changes if change.source is None}
     hidden_roots |= {path for path, file in recorded_files.items() if not stat.S_ISDIR(file.mode)}
-    files: dict[bytes, FileState | None] = {
+    files: dict[bytes, FileFingerprint | None] = {
         path: None async for path in iterate_subtrees(origin, hidden_roots)
     }
     hidden_paths = set(files)
@@ -56,7 +56,7 @@ async def compute_output_view(
     for path, file in recorded_files.items():
         # The output directory's copy of one of the version's directories only holds the files below it.
         is_inherited = path in old_states and path not in hidden_paths and stat.S_ISDIR(old_states[path].mode)
-        files[path] = old_states[path] if is_inherited else FileState(file.mode, file.digest)
+        files[path] = old_states[path] if is_inherited else FileFingerprint(file.mode, file.digest)
     for path, change in moved.items():
         if selection.is_excluded(path):
             continue
@@ -67,7 +67,7 @@ async def compute_output_view(
     return RunView(files, changed_paths, hidden_roots)
 
 
-def _describe_unsupported_change(path: bytes, change: Change) -> str:
+def _describe_unsupported_change(path: bytes, change: OutputChange) -> str:
     source = os.fsdecode(unquote_to_bytes(change.source or ""))
     if is_renamed := change.source != change.path:
         action = f"renamed the version's {source!r} to it"
@@ -81,7 +81,7 @@ def _describe_unsupported_change(path: bytes, change: Change) -> str:
     )
 
 
-async def list_outside_changes(view: RunView, origin: VersionTree, selection: Selection) -> list[bytes]:
+async def list_outside_changes(view: RunView, origin: VersionTree, selection: SaveScope) -> list[bytes]:
     """Return the changed paths that are neither named nor excluded, apart from new parents of saved paths."""
     parents = list_parents(
         path for path, state in view.files.items() if state and selection.is_selected(path)

@@ -17,7 +17,7 @@ def escape_path(path: bytes) -> bytes:
     return WILDCARD_PATTERN.sub(rb"[\g<0>]", path)
 
 
-class Selection:
+class SaveScope:
     def __init__(self, patterns: Collection[bytes], matches_exclusion: Callable[[bytes], bool]) -> None:
         """A pattern is a normalized path, whose names may have a shell's wildcards. The root is empty."""
         self._paths = {item for item in patterns if not WILDCARD_PATTERN.search(item)}

@@ -13,7 +13,7 @@ from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.path_filter import is_git_repository
 from pinch.tools.publisher.source import TIME_RANGE_NS, SourceFile, create_directory, describe_file
 from pinch.tools.saving.run_directory import RunDirectory
-from pinch.tools.saving.selection import Selection
+from pinch.tools.saving.selection import SaveScope
 from pinch.worker.outputs.record import RecordedFile, compute_data_digest, iterate_entries
 
 CHANGED_PROBLEM = "it was changed after the run had ended: restore it, run the analysis again, or exclude it"
@@ -36,7 +36,7 @@ class RecordedSource(LocalSource):
         self.path_filter.exclusions = Exclusions(exclusions, self.root, prefix=prefix)
         self.directory = directory
         self.prefix = prefix
-        self.selection = Selection(patterns, self._matches_exclusion)
+        self.selection = SaveScope(patterns, self._matches_exclusion)
 
     def get_relative_path(self, version_path: bytes) -> bytes:
         return version_path.removeprefix(self.prefix).lstrip(b"/")

@@ -16,7 +16,7 @@ from pinch.model.manifest import (
 )
 from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.manifest_merge import list_content_keys
-from pinch.tools.saving.comparison import FileState
+from pinch.tools.saving.comparison import FileFingerprint
 from pinch.worker.outputs.record import compute_data_digest, compute_file_digest
 
 LOOKUP_BATCH_SIZE = 4096
@@ -24,7 +24,7 @@ LOOKUP_BATCH_SIZE = 4096
 
 class StoredFile(NamedTuple):
     entry: Entry
-    items: list[tuple[bytes, Entry]]  # Its inline data or its segments, by manifest key.
+    items: list[tuple[bytes, Entry]]  # The file's inline data or segments, by manifest key.
 
     def list_chunks(self) -> list[ChunkReference]:
         content, size = self._get_content(), self.entry.size
@@ -33,10 +33,10 @@ class StoredFile(NamedTuple):
             for index, rest in enumerate(range(size, 0, -CHUNK_BYTES) if size > MAX_INLINE_BYTES else ())
         ]
 
-    def compute_state(self) -> FileState:
+    def compute_state(self) -> FileFingerprint:
         content, has_chunks = self._get_content(), self.entry.size > MAX_INLINE_BYTES
         digest = compute_file_digest([content]) if has_chunks else compute_data_digest(content)
-        return FileState(self.entry.mode, digest)
+        return FileFingerprint(self.entry.mode, digest)
 
     def _get_content(self) -> bytes:
         return self.entry.content or b"".join(item.content for _, item in self.items)
@@ -62,7 +62,7 @@ async def iterate_stored_files(
             yield path, StoredFile(entry, [(key, items[key]) for key in keys[path]])
 
 
-async def load_states(tree: VersionTree | None, paths: Iterable[bytes]) -> dict[bytes, FileState]:
+async def load_states(tree: VersionTree | None, paths: Iterable[bytes]) -> dict[bytes, FileFingerprint]:
     return {path: file.compute_state() async for path, file in iterate_stored_files(tree, paths)}
 
 

@@ -15,7 +15,7 @@ from pinch.tools.publisher.manifest_merge import Edit
 from pinch.tools.publisher.manifest_writer import ManifestSummary
 from pinch.tools.publisher.source import Piece
 from pinch.tools.saving.plan import SaveEdits, SavePlan, TreeFinder
-from pinch.tools.saving.provenance import Writer, copy_items, create_items
+from pinch.tools.saving.provenance import WriterRun, copy_items, create_items
 from pinch.tools.saving.replacement import complete_edits, list_parents, write_manifest
 from pinch.tools.saving.source import CHANGED_PROBLEM, create_file_error
 from pinch.tools.saving.stored_files import iterate_stored_files, load_states
@@ -24,15 +24,19 @@ from pinch.worker.outputs.record import compute_data_digest, compute_file_digest
 
 class SaveWriter(DerivedManifestWriter):
     def __init__(
-        self, plan: SavePlan, writer: Writer, database: sqlite3.Connection, extra_items: Sequence[Edit] = ()
+        self,
+        plan: SavePlan,
+        writer: WriterRun,
+        database: sqlite3.Connection,
+        extra_items: Sequence[Edit] = (),
     ) -> None:
         super().__init__(database, plan.source.prefix)
         self._plan = plan
         self._writer = writer
         self._extra_items = extra_items
         self._recorded_files = plan.source.directory.files
-        self._entries: dict[bytes, Entry] = {}  # Of the uploaded files, by their path in the version.
-        self._digests: list[bytes] = []  # Of the current file.
+        self._entries: dict[bytes, Entry] = {}  # The uploaded files' entries, by path in the version.
+        self._digests: list[bytes] = []  # The current file's chunk digests.
         self._edits = SaveEdits({}, set(), None)
         self._restored_locations: dict[ChunkReference, tuple[VersionTree, bytes, int]] = {}
 

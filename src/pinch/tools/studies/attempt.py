@@ -28,8 +28,8 @@ from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 
 BEGIN_TIMEOUT_SECONDS = 60
 EARLY_TIMEOUT_SECONDS = 2
-MAX_REGISTRATION_AGE_SECONDS = 86400  # Its capability expires.
-REQUEST_TIMEOUT_SECONDS = 10  # Of a renewal or a failure. Without them, the task becomes lost.
+MAX_REGISTRATION_AGE_SECONDS = 86400  # A registration's capability expires.
+REQUEST_TIMEOUT_SECONDS = 10  # For a renewal or a failure report. Without them, the task becomes lost.
 # The uploader's imports then overlap the analysis, but hold their memory meanwhile (journal/studies.md).
 MIN_EARLY_IMPORT_MEMORY_BYTES = 1 << 30
 KILLED_OUTCOME = Outcome(128 + signal.SIGKILL, failure="its `pinch run` was killed")

@@ -22,13 +22,13 @@ from pinch.tools.publisher.derivation import DerivedManifestWriter
 from pinch.tools.publisher.manifest_merge import Edit, list_content_keys
 from pinch.tools.publisher.manifest_writer import ManifestSummary
 from pinch.tools.publisher.uploader import Uploader
-from pinch.tools.saving.comparison import FileState, find_conflicts
+from pinch.tools.saving.comparison import FileFingerprint, find_conflicts
 from pinch.tools.saving.plan import TreeFinder
 from pinch.tools.saving.provenance import (
     ATTRIBUTION_PREFIX,
     DEPENDENCIES_PREFIX,
     WRITER_PREFIX,
-    Writer,
+    WriterRun,
     decode_item,
     load_attributions,
     load_writers,
@@ -76,7 +76,7 @@ class CommitPlan:
             if key.startswith(WRITER_PREFIX):
                 dependencies = items.get(DEPENDENCIES_PREFIX + key.removeprefix(WRITER_PREFIX))
                 encoded = decode_item(key, dependencies, bytes) if dependencies else None
-                self.inputs.append(TaskInputs(decode_item(key, item, Writer), encoded))
+                self.inputs.append(TaskInputs(decode_item(key, item, WriterRun), encoded))
             if not key.startswith(ENTRY_PREFIX):
                 self.items[key] = item
             elif ((path := parse_entry_key(key)) + b"/").startswith(root + b"/"):
@@ -160,7 +160,9 @@ class StudyWriter(DerivedManifestWriter):
         origin = {path: item.state for path, item in attributions.items() if item.writer_id in replaced_ids}
         latest = await load_states(base, [path async for path in iterate_subtrees(base, roots)])
         self._edits = dict.fromkeys(latest) | {path: file.entry for path, file in plan.files.items()}
-        result: dict[bytes, FileState] = {path: file.compute_state() for path, file in plan.files.items()}
+        result: dict[bytes, FileFingerprint] = {
+            path: file.compute_state() for path, file in plan.files.items()
+        }
         for root in roots:  # As with `pinch save --into`, the directory's own mode is no result.
             if root in latest and stat.S_ISDIR(latest[root].mode):
                 result[root] = latest[root]
@@ -179,7 +181,7 @@ class StudyWriter(DerivedManifestWriter):
         )
         self._items = sorted((dict.fromkeys(removed_keys) | plan.items).items(), key=itemgetter(0))
 
-    def _check_tasks(self, writers: Iterable[Writer], kept_names: list[str]) -> None:
+    def _check_tasks(self, writers: Iterable[WriterRun], kept_names: list[str]) -> None:
         """Refuse nesting, and a base that lacks committed results. Set `notices`."""
         study, new_names = self._plan.study, self._plan.task_names
         all_names = {*new_names, *kept_names}

@@ -12,7 +12,7 @@ from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.exclusions import iterate_ancestors
-from pinch.tools.saving.provenance import Writer
+from pinch.tools.saving.provenance import WriterRun
 from pinch.worker.ipc.path_log import (
     LISTING,
     LOOKUP,
@@ -30,7 +30,7 @@ ABSENT_RESULT_REASON = "the latest version lacks its committed result"
 
 
 class TaskInputs(NamedTuple):
-    writer: Writer
+    writer: WriterRun
     dependencies: bytes | None  # From `encode_path_log`. None if they are unknown.
 
     def find_input(self, dataset_name: str) -> tuple[str, str] | None:

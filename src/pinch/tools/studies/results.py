@@ -12,7 +12,7 @@ from pinch.model.studies import Study
 from pinch.tools.cluster.administration import fetch_versions
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.saving.provenance import Writer, load_dependencies, load_writers
+from pinch.tools.saving.provenance import WriterRun, load_dependencies, load_writers
 from pinch.tools.saving.stored_files import find_entries
 from pinch.tools.studies.dependencies import TaskInputs
 
@@ -28,7 +28,7 @@ async def fetch_study(metadata: MetadataClient, name: str, timeout_seconds: floa
 def create_fetcher(
     metadata: MetadataClient, study: Study, version: Version, timeout_seconds: float
 ) -> ChunkFetcher:
-    """It fetches any chunk of the study's dataset. Errors name `version`."""
+    """Return a fetcher for any chunk of the study's dataset. Errors name `version`."""
     admission = Admission(version, study.capability, study.cluster_map, b"", [])
     return ChunkFetcher(metadata, Registration(admission, "", timeout_seconds))
 
@@ -51,7 +51,7 @@ def open_pending_results(
 async def diagnose_missing_chunk(
     metadata: MetadataClient, study: Study, task_name: str, error: ChunkUnavailableError
 ) -> PinchError:
-    """It is a loss only if the task's result in `study` is still pending: otherwise `gc` may remove it."""
+    """The chunk is lost only if the task's result is still pending. Otherwise `gc` may have removed it."""
     current = await capture_error(fetch_study(metadata, study.name, DIAGNOSIS_TIMEOUT_SECONDS))
     if isinstance(current, Study):
         old, new = ({task.name: task.pending_result for task in item.tasks} for item in (study, current))
@@ -84,7 +84,7 @@ async def visit_pending_results(
     await run_for_each(visit_task, list(trees), RESULT_CONCURRENCY)
 
 
-def list_absent_results(study: Study, writers: Iterable[Writer]) -> list[str]:
+def list_absent_results(study: Study, writers: Iterable[WriterRun]) -> list[str]:
     """Return the tasks whose latest result was committed, and is not that of one of `writers`."""
     attempt_ids = {writer.attempt_id for writer in writers}
     return [

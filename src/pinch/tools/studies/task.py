@@ -38,7 +38,7 @@ class TaskLauncher:
         self._run_id = run_id
         self._process: Child | None = None
         self._has_complete_log = True
-        self._earlier_inputs: dict[str, str] = {}  # Of the output directory that the run continues.
+        self._earlier_inputs: dict[str, str] = {}  # The inputs of the continued output directory.
 
     def start_process(self, settings: AgentSettings) -> AgentSettings:
         """Fork the attempt's process, before the launcher enters a namespace. Return the agent's settings."""

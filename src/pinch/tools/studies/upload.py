@@ -19,7 +19,7 @@ from pinch.model.studies import Attempt
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.digest_cache import DigestCache
-from pinch.tools.publisher.spool import FileTable, PieceTable, open_spool
+from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
 from pinch.tools.publisher.transfer import Transfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.saving.plan import SavePlan
@@ -65,7 +65,7 @@ def upload_results(
     with _open_results(end) as directory, open_spool() as database:
         source = RecordedSource(directory, [escape_path(prefix)], (), prefix)
         check_source(source, task.study_name)
-        files = FileTable(database, source.scan_files())
+        files = SourceFileTable(database, source.scan_files())
         writer = replace(
             describe_writer(directory, attempt.user),
             task_name=task.task_name,

@@ -16,7 +16,7 @@ from pinch.worker.outputs.locks import lock_directory
 from pinch.worker.outputs.record import OUTPUT_RECORD_NAME, RESULTS_RECORD_NAME, load_record
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
 from pinch.worker.outputs.state import (
-    State,
+    OutputState,
     check_complete,
     check_inputs,
     decode_path,
@@ -30,10 +30,10 @@ from pinch.worker.reports.history import create_run_id
 
 
 class Adoption(NamedTuple):
-    directory: str  # It has the adopted content.
+    directory: str  # Now has the adopted content.
     input_labels: tuple[str, ...] = ()
-    deleted_paths: tuple[str, ...] = ()  # Of the version.
-    replaced_directory: str | None = None  # It has what `directory` had before, if that was anything.
+    deleted_paths: tuple[str, ...] = ()  # The version's paths that the content deletes.
+    replaced_directory: str | None = None  # Now has the previous content of `directory`, if there was any.
 
 
 def adopt_output(path: str, input_versions: dict[str, str]) -> Adoption:
@@ -95,13 +95,13 @@ def _adopt_failed_writes(directory: str, path: str, input_versions: dict[str, st
     return Adoption(directory, tuple(state.input_versions), deleted_paths, replaced_directory)
 
 
-def _is_continuation(failed_state: State, current_state: State | None) -> bool:
+def _is_continuation(failed_state: OutputState, current_state: OutputState | None) -> bool:
     """Whether no run has changed the output directory since the start of the failed one."""
     writer_ids = (failed_state.previous_writer_id, failed_state.writer_run_id or None)
     return current_state is None or current_state.writer_run_id in writer_ids
 
 
-def _needs_confirmation(directory: str, state: State | None) -> bool:
+def _needs_confirmation(directory: str, state: OutputState | None) -> bool:
     try:
         if state:
             check_complete(directory, state)
@@ -110,7 +110,7 @@ def _needs_confirmation(directory: str, state: State | None) -> bool:
     return False
 
 
-def _refuse_ambiguous_directory(directory: str, state: State | None) -> None:
+def _refuse_ambiguous_directory(directory: str, state: OutputState | None) -> None:
     """The user may mean the writes of its failed run, and would then take the earlier content for them."""
     commands = [
         format_adopt_command(path)
@@ -124,13 +124,13 @@ def _refuse_ambiguous_directory(directory: str, state: State | None) -> None:
         )
 
 
-def _require_state(path: str, state: State | None) -> State:
+def _require_state(path: str, state: OutputState | None) -> OutputState:
     if state is None:
         raise UsageError(f"{path} records no change to a version, so there is nothing to adopt")
     return state
 
 
-def _confirm_state(path: str, state: State, input_versions: dict[str, str]) -> tuple[str, ...]:
+def _confirm_state(path: str, state: OutputState, input_versions: dict[str, str]) -> tuple[str, ...]:
     """Record the files as they are, as a successful run would. Return the version's deleted paths."""
     inputs = merge_inputs(state.input_versions, {state.version: state.manifest_digest})
     for label, digest in input_versions.items():

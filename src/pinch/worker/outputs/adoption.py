@@ -10,11 +10,11 @@ from pinch.worker.outputs.record import (
     load_record,
     write_record,
 )
-from pinch.worker.outputs.state import State, load_state
+from pinch.worker.outputs.state import OutputState, load_state
 from pinch.worker.reports.history import iterate_runs
 
 
-def summarize_writer(state: State) -> RunSummary:
+def summarize_writer(state: OutputState) -> RunSummary:
     """Describe the last writer of an output directory that has no record of it. An unknown status is 0."""
     run = next(iterate_runs(state.writer_run_id), None) if state.writer_run_id else None
     inputs = {state.version: state.manifest_digest} | state.input_versions

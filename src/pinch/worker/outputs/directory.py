@@ -23,9 +23,9 @@ from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, sync_path
 from pinch.worker.outputs.state import (
     FORMAT_VERSION,
     STATE_NAME,
-    Change,
+    OutputChange,
+    OutputState,
     PendingStep,
-    State,
     check_complete,
     check_inputs,
     format_adopt_command,
@@ -82,7 +82,7 @@ class OutputDirectory:
         if os.path.commonpath([self.path, mount_directory]) == mount_directory:
             raise UsageError(describe_overlap(self.path, mount_directory))
 
-    def load_earlier_state(self) -> State | None:
+    def load_earlier_state(self) -> OutputState | None:
         """Return the state that this mount continues. The owner and the server each call it once."""
         if state := load_state(self.path):
             self._previous_writer_id = self._expected_writer_id = state.writer_run_id
@@ -109,7 +109,7 @@ class OutputDirectory:
         except (OSError, msgspec.DecodeError) as error:
             raise UsageError(self.describe_error(error)) from None
         if state is None:
-            if snapshot.list_content(self.path):  # Its files would hide the version's.
+            if snapshot.list_content(self.path):  # The directory's files would hide the version's.
                 raise UsageError(
                     f"the output directory {self.path} is not empty, and no mount has written it"
                 )
@@ -140,7 +140,7 @@ class OutputDirectory:
     def finish(self, report: Report) -> None:
         """Accept or reject the writes, once the server has closed. A failure here is added to `report`."""
         try:
-            self.add_inputs(report.input_versions)  # It includes the datasets of handles.
+            self.add_inputs(report.input_versions)  # Including the datasets of handles.
         except UsageError as error:
             if report.failure is None:
                 report.status, report.exit_status, report.failure = "failed", error.exit_status, str(error)
@@ -184,7 +184,7 @@ class OutputDirectory:
         )
         return self.path
 
-    def _check_writer(self) -> State | None:
+    def _check_writer(self) -> OutputState | None:
         """Return the state. Raise OSError if a mount that the locks have not excluded has changed it."""
         state = load_state(self.path)
         expected_id = self._run_id if self._has_own_state[0] else self._expected_writer_id
@@ -214,27 +214,27 @@ class OutputDirectory:
         state = self._check_writer()
         path = self.path
         while path != self._existing_ancestor:
-            with contextlib.suppress(PermissionError):  # It cannot be listed.
+            with contextlib.suppress(PermissionError):  # The ancestor is not readable.
                 sync_path(path := os.path.dirname(path))
         if not snapshot.has_unfinished_writes(self.path):
             snapshot.create_snapshot(self.path)
-        self._write_state(state or State(FORMAT_VERSION, version.label, version.manifest_digest, []))
-        with contextlib.suppress(FileNotFoundError):  # It describes the earlier content.
+        self._write_state(state or OutputState(FORMAT_VERSION, version.label, version.manifest_digest, []))
+        with contextlib.suppress(FileNotFoundError):  # The record describes the earlier content.
             os.unlink(f"{self.path}/{OUTPUT_RECORD_NAME}")
 
     def save_state(
         self,
         version: Version,
-        changes: list[Change],
+        changes: list[OutputChange],
         directory_times: dict[str, int],
         pending_step: PendingStep | None = None,
     ) -> None:
-        state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
+        state = OutputState(FORMAT_VERSION, version.label, version.manifest_digest, changes)
         state.directory_times, state.pending_step = directory_times, pending_step
         self._check_writer()
         self._write_state(state)
 
-    def _write_state(self, state: State) -> None:
+    def _write_state(self, state: OutputState) -> None:
         state.writer_run_id, state.previous_writer_id = self._run_id, self._previous_writer_id
         state.input_versions, state.has_unknown_inputs = self.input_versions, self._has_unknown_inputs
         state.records_results = True

@@ -24,7 +24,7 @@ RESULTS_RECORD_NAME = ".pinch-results.json"
 OUTPUT_RECORD_NAME = f"{STATE_DIRECTORY_NAME}/results.json"  # A rollback restores it with the files.
 TEMPORARY_SUFFIX = ".new"
 MAX_HASH_THREAD_COUNT = 4  # Each holds one chunk.
-HASH_BATCH_SIZE = 256  # Of chunks. It limits the memory of pending futures.
+HASH_BATCH_SIZE = 256  # A count of chunks, which limits the memory of pending futures.
 
 
 class RunSummary(msgspec.Struct):
@@ -48,7 +48,7 @@ class RecordedFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: str | None  # See `compute_file_digest`. None if it is unreadable or a special file.
 
 
-class Record(msgspec.Struct):
+class ResultsRecord(msgspec.Struct):
     format_version: int
     run: RunSummary
     files: list[RecordedFile]  # Empty unless the exit status is 0.
@@ -150,7 +150,7 @@ def write_record(directory: str, record_name: str, run: RunSummary) -> None:
         os.chmod(parent, mode | stat.S_IRWXU)
     try:
         with open(path + TEMPORARY_SUFFIX, "wb") as file:  # Streamed, since the launcher has little memory.
-            file.write(msgspec.json.encode(Record(FORMAT_VERSION, run, [])).removesuffix(b"]}"))
+            file.write(msgspec.json.encode(ResultsRecord(FORMAT_VERSION, run, [])).removesuffix(b"]}"))
             for index, item in enumerate(() if run.exit_status else describe_files(directory, record_name)):
                 file.write((b",\n" if index else b"\n") + msgspec.json.encode(item))
             file.write(b"]}\n")
@@ -164,11 +164,11 @@ def write_record(directory: str, record_name: str, run: RunSummary) -> None:
             os.chmod(parent, mode)
 
 
-def load_record(directory: str, record_name: str) -> Record | None:
+def load_record(directory: str, record_name: str) -> ResultsRecord | None:
     path = f"{directory}/{record_name}"
     try:
         with open(path, "rb") as file:
-            record = msgspec.json.decode(file.read(), type=Record)
+            record = msgspec.json.decode(file.read(), type=ResultsRecord)
     except FileNotFoundError:
         return None
     except (OSError, msgspec.DecodeError) as error:

@@ -77,7 +77,7 @@ class ResultsDirectory:
         while self._lock_path is None and os.access(parent, os.W_OK):
             self._locks.append(descriptor := os.open(path, os.O_RDWR | os.O_CREAT, 0o666))
             lock_descriptor(descriptor)
-            with contextlib.suppress(FileNotFoundError):  # Its last holder has removed it meanwhile.
+            with contextlib.suppress(FileNotFoundError):  # The lock's last holder has removed `path`.
                 if os.path.samestat(os.fstat(descriptor), os.stat(path)):
                     self._lock_path = path
 

@@ -16,10 +16,10 @@ STATE_DIRECTORY_NAME = ".pinch-overlay"
 # Directories in the state directory.
 SNAPSHOT_NAME = "unfinished"
 RESTORING_NAME = "restoring"  # The snapshot, once the failed run's content has been moved away.
-FAILED_NAME = "failed"  # That content, until it has its final name.
+FAILED_NAME = "failed"  # The failed run's content, until it has its final name.
 ADOPTING_NAME = "adopting"  # A failed run's content that the user has accepted.
 ADOPTED_NAME = "adopted"  # The same, once the content that it replaces has been moved away.
-REPLACED_NAME = "replaced"  # That content, until it has its final name.
+REPLACED_NAME = "replaced"  # The replaced content, until it has its final name.
 TEMPORARY_NAME = "discarded"  # A snapshot that is being created or deleted.
 KILLED_MOUNT_NAME = "temporary"  # The snapshot that a killed `pinch mount` of an earlier release has left.
 FICLONE = 0x40049409
@@ -190,7 +190,7 @@ def copy_file(source_descriptor: int, destination: str, size: int) -> None:
         except OSError:
             copy_data(source_descriptor, descriptor, size)
         os.ftruncate(descriptor, size)
-        if size:  # It replaces data that may have been synced.
+        if size:  # The file replaces data that may have been synced.
             os.fsync(descriptor)
     finally:
         os.close(descriptor)

@@ -20,7 +20,7 @@ STATE_NAME = f"{STATE_DIRECTORY_NAME}/changes.json"
 MAX_LISTED_PATH_COUNT = 10
 
 
-class Change(msgspec.Struct, omit_defaults=True):
+class OutputChange(msgspec.Struct, omit_defaults=True):
     """A path that differs from the version in a way that ordinary files cannot show.
 
     Paths are percent-encoded, since they need not be UTF-8.
@@ -39,19 +39,19 @@ class PendingStep(msgspec.Struct):
     """A change that takes effect with one rename or deletion in the output directory."""
 
     removed_path: str  # Relative and percent-encoded. Once it is absent, the other fields apply.
-    changes: list[Change]
+    changes: list[OutputChange]
     directory_times: dict[str, int]
 
 
-class State(msgspec.Struct, omit_defaults=True):
+class OutputState(msgspec.Struct, omit_defaults=True):
     format_version: int
     version: str
     manifest_digest: str
-    changes: list[Change]
+    changes: list[OutputChange]
     # The last run or `pinch mount` that has changed anything. Without it, the state is of an earlier release,
     # which recorded neither `input_versions` nor the modes of replacements.
     writer_run_id: str = ""
-    previous_writer_id: str | None = None  # Of the state that the writer has continued, if there was one.
+    previous_writer_id: str | None = None  # The writer_run_id of the state that this one continues, if any.
     input_versions: dict[str, str] = {}  # The manifest digest by label, for each dataset of any writer.
     has_unknown_inputs: bool = False  # The first writer was of an earlier release.
     records_results: bool = False  # A successful run of the writer's release leaves results.json.
@@ -59,14 +59,14 @@ class State(msgspec.Struct, omit_defaults=True):
     pending_step: PendingStep | None = None
 
 
-def load_state(directory: str) -> State | None:
+def load_state(directory: str) -> OutputState | None:
     """Raises OSError and msgspec.DecodeError."""
     try:
         with open(f"{directory}/{STATE_NAME}", "rb") as file:
             first_line, *move_lines = file.read().split(b"\n")
     except (FileNotFoundError, NotADirectoryError):
         return None
-    state = msgspec.json.decode(first_line, type=State)
+    state = msgspec.json.decode(first_line, type=OutputState)
     if state.format_version != FORMAT_VERSION:
         raise msgspec.DecodeError(
             f"{file.name} has the unsupported format version {state.format_version}: upgrade Pinch"
@@ -80,7 +80,7 @@ def load_state(directory: str) -> State | None:
     return state
 
 
-def append_move(directory: str, changes: list[Change]) -> None:
+def append_move(directory: str, changes: list[OutputChange]) -> None:
     """Record that an entry of the version has left its path, in constant time and without a sync.
 
     The last of `changes` describes the entry, with an empty path if it is deleted. The others have no source.
@@ -89,13 +89,13 @@ def append_move(directory: str, changes: list[Change]) -> None:
         file.write(msgspec.json.encode(changes) + b"\n")
 
 
-def _apply_moves(changes: list[Change], lines: list[bytes]) -> list[Change]:
+def _apply_moves(changes: list[OutputChange], lines: list[bytes]) -> list[OutputChange]:
     hidden_entries = {change.path: change for change in changes if change.source is None}
     entries = {change.path: change for change in changes if change.source is not None}
     paths = {change.source: change.path for change in entries.values()}
     for line in lines:
         try:
-            *hiding_changes, file = msgspec.json.decode(line, type=list[Change])
+            *hiding_changes, file = msgspec.json.decode(line, type=list[OutputChange])
         except msgspec.DecodeError:  # A power failure has lost a part.
             break
         hidden_entries |= {change.path: change for change in hiding_changes}
@@ -106,7 +106,7 @@ def _apply_moves(changes: list[Change], lines: list[bytes]) -> list[Change]:
     return [*hidden_entries.values(), *entries.values()]
 
 
-def replace_state(directory: str, state: State) -> None:
+def replace_state(directory: str, state: OutputState) -> None:
     """The caller syncs the state directory afterwards."""
     with open(f"{directory}/{STATE_NAME}.new", "wb") as file:
         file.write(msgspec.json.encode(state) + b"\n")
@@ -115,7 +115,7 @@ def replace_state(directory: str, state: State) -> None:
     os.replace(file.name, f"{directory}/{STATE_NAME}")
 
 
-def write_state(directory: str, state: State) -> None:
+def write_state(directory: str, state: OutputState) -> None:
     replace_state(directory, state)
     sync_path(f"{directory}/{STATE_DIRECTORY_NAME}")
 
@@ -133,13 +133,13 @@ def format_paths(paths: Sequence[str]) -> str:
     return ", ".join(paths[:MAX_LISTED_PATH_COUNT]) + f" and {omitted_count} more" * (omitted_count > 0)
 
 
-def list_absent_paths(directory: str, changes: list[Change]) -> list[str]:
+def list_absent_paths(directory: str, changes: list[OutputChange]) -> list[str]:
     """Return the paths at which `changes` hide the version's entry, and `directory` has no other."""
     paths = (decode_path(change.path) for change in changes if change.source is None)
     return sorted(path for path in paths if not os.path.lexists(f"{directory}/{path}"))
 
 
-def check_complete(directory: str, state: State) -> None:
+def check_complete(directory: str, state: OutputState) -> None:
     """Raise UsageError unless `state` and the files are what a mount has left at a clean end.
 
     If a lost replacement counted as a deletion, Zarr would give fill values for it.

@@ -86,7 +86,7 @@ def list_run_files(directory: str = "") -> list[str]:
 def iterate_runs(id_prefix: str = "") -> Iterator[RecordedRun]:
     for path in list_run_files():
         if path.rpartition("-")[2].startswith(id_prefix):
-            with contextlib.suppress(UsageError):  # It is being written, or damaged.
+            with contextlib.suppress(UsageError):  # The record is being written, or is damaged.
                 yield load_run(path)
 
 

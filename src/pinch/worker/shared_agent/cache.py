@@ -14,7 +14,7 @@ from pinch.worker.agent.session import Services
 from pinch.worker.fetch.response import get_digests
 from pinch.worker.ipc.arena import ArenaWriter
 from pinch.worker.ipc.slot_memory import group_slots
-from pinch.worker.shared_agent.store import Lane, create_block_name
+from pinch.worker.shared_agent.store import RunCacheView, create_block_name
 
 MAX_WRITE_BLOCKS = 64
 WRITE_DELAY_SECONDS = 0.005  # Blocks that arrive within it share a write.
@@ -24,12 +24,12 @@ class Lease(NamedTuple):
     """What the supervisor gives a run's agent."""
 
     budget: Budget
-    lane: Lane
+    view: RunCacheView
     supervisor_descriptor: int  # Readable once the supervisor has exited or is stopping.
     file: ScratchFile | None  # None while the disk hangs.
 
     def create_cache(self, arena: ArenaWriter, services: Services) -> "SharedCache | None":
-        return None if self.file is None else SharedCache(self.lane, self.file, arena, services)
+        return None if self.file is None else SharedCache(self.view, self.file, arena, services)
 
 
 class Hit(NamedTuple):
@@ -38,13 +38,13 @@ class Hit(NamedTuple):
 
 
 class SharedCache:
-    def __init__(self, lane: Lane, file: ScratchFile, arena: ArenaWriter, services: Services) -> None:
-        self._lane = lane
+    def __init__(self, view: RunCacheView, file: ScratchFile, arena: ArenaWriter, services: Services) -> None:
+        self._view = view
         self._arena = arena
         self._services = services
         self._loop = asyncio.get_running_loop()
         self._copier = DiskCopier(file, arena.memory)
-        file.watch_free_space(lane.store.record_truncation)
+        file.watch_free_space(view.store.record_truncation)
         # Memory slots are not pinned for it, so a slow disk costs later hits and never delays this run.
         self._unwritten: deque[tuple[bytes, bytes, int, int]] = deque(
             maxlen=services.budget.memory_slot_count
@@ -56,8 +56,8 @@ class SharedCache:
         hits = {}
         for index in receiver.indexes:
             name = create_block_name(receiver.dataset_id, receiver.chunk.digest, index)
-            if (disk_slot := self._lane.store.find_slot(name)) is not None:
-                self._lane.note_hit(disk_slot)
+            if (disk_slot := self._view.store.find_slot(name)) is not None:
+                self._view.note_hit(disk_slot)
                 hits[index] = Hit(name, disk_slot)
         for indexes in group_slots([index for index in receiver.indexes if index not in hits]):
             receiver.start_transfers(indexes)
@@ -89,7 +89,7 @@ class SharedCache:
         verified_digests = {
             index: digest
             for index, digest in zip(indexes, digests, strict=True)
-            if self._lane.store.verify_block(hits[index].disk_slot, hits[index].name, digest)
+            if self._view.store.verify_block(hits[index].disk_slot, hits[index].name, digest)
         }
         for part in group_slots(list(verified_digests)):
             part_digests = b"".join(map(verified_digests.__getitem__, part))
@@ -100,7 +100,7 @@ class SharedCache:
             receiver.start_transfers(part)
 
     async def _write_blocks(self) -> None:
-        unwritten, lane = self._unwritten, self._lane
+        unwritten, view = self._unwritten, self._view
         while unwritten:
             if len(unwritten) < MAX_WRITE_BLOCKS:
                 await asyncio.sleep(WRITE_DELAY_SECONDS)
@@ -109,9 +109,9 @@ class SharedCache:
             blocks = [
                 (slot, name, digest)
                 for name, digest, key, slot in sorted(batch, key=lambda item: item[2])
-                if self._arena.get_key(slot) == key and lane.store.find_slot(name) is None
+                if self._arena.get_key(slot) == key and view.store.find_slot(name) is None
             ]
-            if not (disk_slots := lane.allocate_slots(len(blocks))):
+            if not (disk_slots := view.allocate_slots(len(blocks))):
                 continue
             result: asyncio.Future[set[int]] = self._loop.create_future()
             slots = [slot for slot, _, _ in blocks[: len(disk_slots)]]
@@ -119,7 +119,7 @@ class SharedCache:
             written_slots = await asyncio.shield(result)
             for disk_slot, (_, name, digest) in zip(disk_slots, blocks, strict=False):
                 if disk_slot in written_slots:
-                    lane.store.add_block(disk_slot, name, digest)
+                    view.store.add_block(disk_slot, name, digest)
             if len(written_slots) < len(disk_slots):
-                lane.record_failed_write()
+                view.record_failed_write()
         self._writer = None

@@ -15,7 +15,7 @@ MIN_DEFAULT_RUN_COUNT = 4
 MAX_DEFAULT_RUN_COUNT = 32
 
 
-class Layout(NamedTuple):
+class BudgetLayout(NamedTuple):
     """Each run has a fixed share of memory, so that none can starve another. The disk is common."""
 
     total_bytes: int
@@ -27,7 +27,7 @@ class Layout(NamedTuple):
         return divide_budget(self.run_bytes, self.run_bytes)._replace(total_bytes=self.total_bytes)
 
 
-def create_layout(total_bytes: int, max_memory_bytes: int, max_run_count: int | None) -> Layout:
+def create_layout(total_bytes: int, max_memory_bytes: int, max_run_count: int | None) -> BudgetLayout:
     """Give the runs and the tables at most half of `total_bytes`, and at most `max_memory_bytes`."""
     table_bytes = total_bytes // BLOCK_BYTES * SLOT_TABLE_BYTES
     memory_bytes = min(total_bytes // 2, max_memory_bytes) - table_bytes
@@ -42,4 +42,4 @@ def create_layout(total_bytes: int, max_memory_bytes: int, max_run_count: int | 
             "lower --max-runs, or change --cache-budget"
         )
     disk_bytes = total_bytes - table_bytes - run_count * run_bytes
-    return Layout(total_bytes, run_count, run_bytes, disk_bytes // BLOCK_BYTES)
+    return BudgetLayout(total_bytes, run_count, run_bytes, disk_bytes // BLOCK_BYTES)

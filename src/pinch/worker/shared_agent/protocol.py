@@ -72,7 +72,7 @@ def launch_shared_run(
             msgspec.structs.replace(message, variables=get_pinch_variables()), address, pidfds
         )
         receive_reply(connection, Done)
-    except AgentLostError:  # It was exiting, and has not started the run.
+    except AgentLostError:  # The shared agent was exiting, and has not started the run.
         connection.close()
         wait_until_unbound(address)
         return None

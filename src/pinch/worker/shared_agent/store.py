@@ -1,10 +1,10 @@
 """The common disk cache: blocks by content, in a file and tables that every run's process inherits.
 
 There are no locks, so a run that is paused or killed blocks no other. The tables are only hints: a block is
-used if its bytes match a seal, which binds the block's name to the digest that it had when it was verified.
+used if its bytes match its binding digest, a hash of the block's name and of its digest when it was verified.
 A race between two processes can therefore lose a block, but cannot substitute one.
 
-The file is divided into segments. Each lane, which one run at a time holds, appends to a segment of its own.
+The file is divided into segments. Each active run has an index, and appends to a segment of its own.
 """
 
 import mmap
@@ -12,10 +12,10 @@ import time
 
 from blake3 import blake3
 
-SEAL_BYTES = 24
+BINDING_BYTES = 24
 BUCKET_ROW_COUNT = 8
 SLOTS_PER_BUCKET = 2
-SLOT_TABLE_BYTES = 64  # A tag, a seal and half a bucket, with room for the segment and lane tables.
+SLOT_TABLE_BYTES = 64  # A tag, a binding digest, half a bucket, and a share of the other tables.
 MAX_SEGMENT_COUNT = 2048
 MIN_SEGMENT_SLOT_COUNT = 8
 OPEN_PRIORITY = (1 << 63) - 1
@@ -33,26 +33,26 @@ def create_tag(name: bytes) -> int:
     return int.from_bytes(name[:7]) + 1
 
 
-def create_seal(name: bytes, digest: bytes) -> bytes:
-    return blake3(name + digest).digest(SEAL_BYTES)
+def compute_binding_digest(name: bytes, digest: bytes) -> bytes:
+    return blake3(name + digest).digest(BINDING_BYTES)
 
 
 def create_table(item_count: int, item_bytes: int) -> memoryview:
     return memoryview(mmap.mmap(-1, item_count * item_bytes))
 
 
-class BlockStore:
-    def __init__(self, max_slot_count: int, lane_count: int) -> None:
+class SharedBlockStore:
+    def __init__(self, max_slot_count: int, run_count: int) -> None:
         self.segment_slot_count = max(MIN_SEGMENT_SLOT_COUNT, -(-max_slot_count // MAX_SEGMENT_COUNT))
         segment_count = max_slot_count // self.segment_slot_count
         self.slot_count = segment_count * self.segment_slot_count
         self.priorities = create_table(segment_count, 8).cast("q")  # The lowest is evicted first.
-        self.cursors = create_table(lane_count, 8).cast("q")  # The end of each lane's last write, or 0.
-        self.generations = create_table(lane_count, 8).cast("q")  # Of each lane's run, or 0.
+        self.cursors = create_table(run_count, 8).cast("q")  # The end of each run's last write, or 0.
+        self.generations = create_table(run_count, 8).cast("q")  # Each active run's generation, or 0.
         self._bucket_count = self.slot_count // SLOTS_PER_BUCKET
         self._buckets = create_table(self._bucket_count * BUCKET_ROW_COUNT, 4).cast("i")
         self._tags = create_table(self.slot_count, 8).cast("q")
-        self._seals = create_table(self.slot_count, SEAL_BYTES)
+        self._bindings = create_table(self.slot_count, BINDING_BYTES)
 
     def count_blocks(self) -> int:
         return sum(map(bool, self._tags))
@@ -67,14 +67,19 @@ class BlockStore:
 
     def verify_block(self, slot: int, name: bytes, digest: bytes) -> bool:
         """Return whether bytes with this `digest` are the named block. Otherwise forget the slot."""
-        if create_seal(name, digest) == self._seals[slot * SEAL_BYTES : (slot + 1) * SEAL_BYTES]:
+        if (
+            compute_binding_digest(name, digest)
+            == self._bindings[slot * BINDING_BYTES : (slot + 1) * BINDING_BYTES]
+        ):
             return True
         self._tags[slot] = NO_TAG
         return False
 
     def add_block(self, slot: int, name: bytes, digest: bytes) -> None:
         """Record a block that has been written."""
-        self._seals[slot * SEAL_BYTES : (slot + 1) * SEAL_BYTES] = create_seal(name, digest)
+        self._bindings[slot * BINDING_BYTES : (slot + 1) * BINDING_BYTES] = compute_binding_digest(
+            name, digest
+        )
         self._index_slot(slot, create_tag(name))
 
     def clear_slots(self, slots: range) -> None:
@@ -103,7 +108,7 @@ class BlockStore:
         self._tags[slot] = tag
 
 
-class Lane:
+class RunCacheView:
     """One run's use of the store.
 
     The victim is a segment of the run that started longest ago, the one that it reached last. A run does not
@@ -111,7 +116,7 @@ class Lane:
     the capacity hits a whole cache's worth, where LRU would hit nothing.
     """
 
-    def __init__(self, store: BlockStore, index: int) -> None:
+    def __init__(self, store: SharedBlockStore, index: int) -> None:
         self.store = store
         self._index = index
         self._start_generation()

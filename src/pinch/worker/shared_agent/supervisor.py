@@ -51,7 +51,7 @@ from pinch.worker.shared_agent.protocol import (
     StatusReply,
     Stop,
 )
-from pinch.worker.shared_agent.store import BlockStore, Lane
+from pinch.worker.shared_agent.store import RunCacheView, SharedBlockStore
 
 JOB_POLL_SECONDS = 0.5
 EXIT_POLL_SECONDS, MAX_EXIT_POLL_COUNT = 0.002, 2500
@@ -60,13 +60,13 @@ ENDING_RUN_TIMEOUT_SECONDS = 10
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
 
 
-class Run(NamedTuple):
+class ActiveRun(NamedTuple):
     agent: Child
-    owner: socket.socket  # Closed once the lane is free, which is what the owner waits for.
+    owner: socket.socket  # Closed once the run's index is free, which is what the owner waits for.
     status: RunStatus
 
 
-class Supervisor:
+class SharedAgent:
     def __init__(self, budget_bytes: int | None, max_run_count: int | None) -> None:
         try:
             self._listener = create_listener(get_address())
@@ -88,8 +88,8 @@ class Supervisor:
         else:
             print_notice(f"{HUNG_DISK_MESSAGE}, so the agent has no disk cache. {HUNG_DISK_REMEDY}")
             self._directory = Path(os.devnull)
-        self._store = BlockStore(layout.disk_slot_count, layout.max_run_count)
-        self._runs: dict[int, Run] = {}  # By lane.
+        self._store = SharedBlockStore(layout.disk_slot_count, layout.max_run_count)
+        self._runs: dict[int, ActiveRun] = {}  # By run index.
         self._hung_pids: set[int] = set()  # Agents that have ended, but have a thread blocked on the disk.
         self._selector = selectors.PollSelector()
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
@@ -112,8 +112,8 @@ class Supervisor:
         self._listener.close()  # Later runs have private agents. Freeing the cache takes long.
         for run in self._runs.values():
             run.agent.connection.shutdown(socket.SHUT_WR)
-        for lane_index in list(self._runs):
-            self._end_run(lane_index)
+        for run_index in list(self._runs):
+            self._end_run(run_index)
         if self._scratch_file:
             self._scratch_file.close()
         if self._stop_requester is not None:
@@ -199,8 +199,8 @@ class Supervisor:
         run_count = self._layout.max_run_count
         if len(self._runs) == run_count:
             self._wait_for_ending_run()
-        lane_index = min(set(range(run_count)) - self._runs.keys(), default=None)
-        if lane_index is None:
+        run_index = min(set(range(run_count)) - self._runs.keys(), default=None)
+        if run_index is None:
             raise AdmissionError(
                 f"the shared agent already has its {run_count} runs: wait for one to end, restart it with a "
                 "higher --max-runs, or pass --cache-budget for a separate cache"
@@ -211,9 +211,9 @@ class Supervisor:
         def main(supervisor_descriptor: int) -> None:
             send_reply(owner, Done())  # Before the Announcement.
             os.environb.update(launch.variables)
-            lane = Lane(self._store, lane_index)
+            view = RunCacheView(self._store, run_index)
             file = None if self._hung_pids else self._scratch_file
-            lease = Lease(self._layout.create_run_budget(), lane, supervisor_descriptor, file)
+            lease = Lease(self._layout.create_run_budget(), view, supervisor_descriptor, file)
             run_agent(owner, launch, descriptors, lease)
 
         with socket.fromfd(descriptors[0], socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
@@ -221,27 +221,27 @@ class Supervisor:
         file_descriptors = [self._scratch_file.descriptor] if self._scratch_file else []
         agent = Child(main, owner.fileno(), *file_descriptors, *descriptors)
         status = RunStatus(address, launch.reference, get_peer_credentials(owner)[0], agent.pid)
-        self._runs[lane_index] = Run(agent, owner, status)
-        callback = functools.partial(self._end_run, lane_index)
+        self._runs[run_index] = ActiveRun(agent, owner, status)
+        callback = functools.partial(self._end_run, run_index)
         self._selector.register(agent.connection, selectors.EVENT_READ, callback)
 
     def _wait_for_ending_run(self) -> None:
         """A script exits before its agent does, and the next script may start at once."""
-        lane_indexes = {
-            run.agent.connection.fileno(): lane_index
-            for lane_index, run in self._runs.items()
+        run_indexes = {
+            run.agent.connection.fileno(): run_index
+            for run_index, run in self._runs.items()
             if wait_for_events([run.owner.fileno()], select.POLLHUP, 0)
         }
-        if lane_indexes:
-            for descriptor in wait_for_events(lane_indexes, select.POLLIN, ENDING_RUN_TIMEOUT_SECONDS):
-                self._end_run(lane_indexes[descriptor])
+        if run_indexes:
+            for descriptor in wait_for_events(run_indexes, select.POLLIN, ENDING_RUN_TIMEOUT_SECONDS):
+                self._end_run(run_indexes[descriptor])
 
-    def _end_run(self, lane_index: int) -> None:
-        run = self._runs.pop(lane_index)
+    def _end_run(self, run_index: int) -> None:
+        run = self._runs.pop(run_index)
         self._selector.unregister(run.agent.connection)
         with run.agent.connection as connection, contextlib.suppress(ConnectionError):
-            connection.recv(1)  # It returns once the agent uses its lane no more.
-        self._store.generations[lane_index] = 0
+            connection.recv(1)  # Blocks until the agent has stopped using the store.
+        self._store.generations[run_index] = 0
         self._hung_pids.add(run.agent.pid)
         for _ in range(MAX_EXIT_POLL_COUNT):
             self._reap_agents()

@@ -16,7 +16,7 @@ HOST = "127.0.0.1"
 
 class ClientListener:
     def __init__(self) -> None:
-        # It keeps the port while etcd restarts. It never listens, so etcd can bind the same port.
+        # This socket reserves the port while etcd restarts, and never listens, so etcd can bind it too.
         self._reservation = socket.socket()
         self._reservation.bind((HOST, 0))
         self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)

@@ -21,7 +21,7 @@ class CopySummary(msgspec.Struct, frozen=True):
     revision: int
     """The requested revision, or the copy's latest if that is lower."""
     digest: bytes
-    """Of every key, value and revision."""
+    """The hash of every key, value and revision."""
     record_count: int
     last_write_revision: int
     """The highest revision of a record. etcd stores it apart from `revision`."""

@@ -27,13 +27,13 @@ MISSING_REVISION = b""  # The digest of a member that has applied the log, but h
 logger = logging.getLogger(__name__)
 
 
-class _Receipt(msgspec.Struct):
+class _ReceiptRecord(msgspec.Struct):
     key: bytes = b""
     value: bytes = b""
 
 
 class _Receipts(msgspec.Struct):
-    kvs: list[_Receipt] = []
+    kvs: list[_ReceiptRecord] = []
 
 
 class OutcomeConfirmer:
@@ -45,7 +45,7 @@ class OutcomeConfirmer:
         report_corruption: Callable[[str, CorruptRecordError], None],
     ) -> None:
         """report_corruption gets the incarnation in which both peers have contradicted this member."""
-        self.dispute_count = 0  # Of the contradictions that await the third member's verdict.
+        self.dispute_count = 0  # Contradictions that await the third member's verdict.
         self._settings = settings
         self._peers = peers
         self._gateway = gateway

@@ -98,8 +98,8 @@ class MemberDirectory:
         return wal.read_log_tail(self.path / name) if name else None
 
     @_run_in_disk_thread
-    def seal_log(self, tail: wal.LogTail, term: int) -> None:
-        _seal_log(tail, term, commit_all=True)
+    def append_commit_record(self, tail: wal.LogTail, term: int) -> None:
+        _append_commit_record(tail, term, commit_all=True)
 
     @_run_in_disk_thread
     def delete_other_copies(self) -> None:
@@ -110,7 +110,7 @@ class MemberDirectory:
 
     @_run_in_disk_thread
     def create_clone(self, clone: Path, commit_all: bool) -> None:
-        """Copy the current copy to clone, and seal the clone's log."""
+        """Copy the current copy to clone, and commit the clone's log."""
         name = self._content.current_copy
         if name is None or (tail := wal.read_log_tail(self.path / name)) is None:
             raise UnavailableError(f"{self.path} has no etcd log")
@@ -119,7 +119,7 @@ class MemberDirectory:
         shutil.copytree(tail.etcd_directory, clone, ignore=shutil.ignore_patterns("*.tmp", segment.name))
         with tail.segment.open("rb") as file:
             segment.write_bytes(file.read(tail.valid_bytes))
-        _seal_log(dataclasses.replace(tail, segment=segment), tail.highest_term + 1, commit_all)
+        _append_commit_record(dataclasses.replace(tail, segment=segment), tail.highest_term + 1, commit_all)
 
     @_run_in_disk_thread
     def delete_clone(self, clone: Path) -> None:
@@ -212,13 +212,13 @@ def _compute_checksum(content: _MemberFile) -> int:
     return zlib.crc32(msgspec.json.encode(msgspec.structs.replace(content, checksum=None)))
 
 
-def _seal_log(tail: wal.LogTail, term: int, commit_all: bool) -> None:
+def _append_commit_record(tail: wal.LogTail, term: int, commit_all: bool) -> None:
     applied_index, last_index = read_applied_index(tail.etcd_directory), tail.position.entry_index
     if applied_index > last_index + MAX_LOST_ENTRY_COUNT:
         raise CorruptRecordError(
             f"etcd's database has index {applied_index}, but its log ends at {last_index}"
         )
-    wal.seal_log(tail, term, applied_index, commit_all)
+    wal.append_commit_record(tail, term, applied_index, commit_all)
 
 
 def _quarantine_copy(copy: Path) -> None:

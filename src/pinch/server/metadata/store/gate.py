@@ -15,7 +15,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from pinch.server.metadata.store.gateway import Member
+from pinch.server.metadata.store.gateway import EtcdMember
 from pinch.server.metadata.store.settings import MemberSettings
 from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition
 
@@ -30,7 +30,7 @@ class MemberReport(msgspec.Struct, frozen=True):
     """The end of a stopped member's log. None until the log has been read."""
     highest_term: int = 0
     may_bootstrap: bool = False
-    members: list[Member] = []
+    members: list[EtcdMember] = []
     """The membership, if this member is a voter that knows a leader. Otherwise empty."""
 
 
@@ -39,7 +39,7 @@ class CompleteLog:
     """Evidence, kept only in memory, that no write was acknowledged after committed_position."""
 
     peer_incarnation: str
-    """Of the stopped follower. After another start, it may have formed a quorum with the third member."""
+    """The stopped follower's incarnation. A later one may have formed a quorum with the third member."""
     committed_position: LogPosition
 
 

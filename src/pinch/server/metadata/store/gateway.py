@@ -37,14 +37,14 @@ class EtcdStatus(msgspec.Struct):
     errors: list[str] = []  # Includes the alarms of all members.
 
 
-class Member(msgspec.Struct):
+class EtcdMember(msgspec.Struct):
     id: int = msgspec.field(name="ID")
     peer_urls: list[str] = msgspec.field(name="peerURLs")
     is_learner: bool = msgspec.field(default=False, name="isLearner")
 
 
 class _MemberList(msgspec.Struct):
-    members: list[Member] = []
+    members: list[EtcdMember] = []
 
 
 class EtcdGateway:
@@ -87,11 +87,11 @@ class EtcdGateway:
     async def get_status(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> EtcdStatus:
         return await self.call("maintenance/status", {}, EtcdStatus, timeout_seconds)
 
-    async def list_members(self) -> list[Member]:
+    async def list_members(self) -> list[EtcdMember]:
         """Return the membership that this member has applied, which may be out of date."""
         return (await self.call("cluster/member/list", {}, _MemberList)).members
 
-    async def add_learner(self, peer_url: str) -> list[Member]:
+    async def add_learner(self, peer_url: str) -> list[EtcdMember]:
         """Add a non-voting member with a new ID, and return the new membership."""
         request = {"peerURLs": [peer_url], "isLearner": True}
         return (await self.call("cluster/member/add", request, _MemberList)).members

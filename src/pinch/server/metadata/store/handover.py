@@ -10,7 +10,7 @@ from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.gate import MemberReport
 from pinch.server.metadata.store.peers import CommitBarrier, PeerClient, StopNotice
 from pinch.server.metadata.store.settings import MemberSettings
-from pinch.server.metadata.store.supervisor import Supervisor
+from pinch.server.metadata.store.supervisor import MemberSupervisor
 
 HANDOVER_TIMEOUT_SECONDS = 20.0  # Less than the unit's TimeoutStopSec.
 RETRY_INTERVAL_SECONDS = 0.1
@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 async def hand_over_to_peer(
     settings: MemberSettings,
-    supervisor: Supervisor,
+    supervisor: MemberSupervisor,
     directory: MemberDirectory,
     peers: PeerClient,
     supervisor_task: asyncio.Task[None],
@@ -53,7 +53,7 @@ async def hand_over_to_peer(
     await peers.send_request(serving_peers[0].name, notice, type(None))
 
 
-async def _step_down(settings: MemberSettings, supervisor: Supervisor, peers: PeerClient) -> None:
+async def _step_down(settings: MemberSettings, supervisor: MemberSupervisor, peers: PeerClient) -> None:
     """As the leader of two peers, make one of them the leader, and wait for the other to follow it.
 
     If the two cannot reach each other, the other one has lost its leader when its barrier times out.
@@ -73,7 +73,7 @@ def _find_member_id(settings: MemberSettings, peer: MemberReport) -> int | None:
 
 
 async def _suspend_as_follower(
-    settings: MemberSettings, supervisor: Supervisor, directory: MemberDirectory, peer: MemberReport
+    settings: MemberSettings, supervisor: MemberSupervisor, directory: MemberDirectory, peer: MemberReport
 ) -> StopNotice:
     """Leave etcd suspended, with a log that ends in a term that peer leads. After an error, etcd runs."""
     gateway, process = supervisor.gateway, supervisor.get_serving_process()

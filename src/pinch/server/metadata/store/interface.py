@@ -41,7 +41,7 @@ class StoreState(msgspec.Struct, frozen=True):
     detail: str = ""
     """What the replica is waiting for, if anything."""
     is_failing: bool = False
-    """Its start has failed repeatedly on this machine, for the reason in `detail`. It still retries."""
+    """The member's start has failed repeatedly, for the reason in `detail`, and is still retried."""
 
     @property
     def has_quorum(self) -> bool:

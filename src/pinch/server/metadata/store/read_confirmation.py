@@ -16,14 +16,14 @@ import msgspec
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.server.metadata.store.gateway import LONG_TIMEOUT_SECONDS, EtcdGateway, Header
 from pinch.server.metadata.store.peers import HashPage, PageDigest, PeerClient
-from pinch.server.metadata.store.records import CorruptRecordError, Page, RecordClient, verify_page
+from pinch.server.metadata.store.records import CorruptRecordError, RecordClient, RecordPage, verify_page
 from pinch.server.metadata.store.settings import MemberSettings
 
 HEDGE_DELAY_SECONDS = 0.1  # After which the other peer is asked too.
 RETRY_SECONDS = 0.05
 
 
-def hash_page(page: Page) -> bytes:
+def hash_page(page: RecordPage) -> bytes:
     """The following pages are read at this one's revision, so that counts too if there are any."""
     content = (page.kvs, page.more and page.header.revision)
     return hashlib.sha256(msgspec.msgpack.encode(content)).digest()
@@ -49,8 +49,8 @@ class ReadConfirmer:
         incarnation: str,
         request: dict[str, Any],
         min_revision: int,
-        read_page: Callable[[], Awaitable[Page]],
-    ) -> Page:
+        read_page: Callable[[], Awaitable[RecordPage]],
+    ) -> RecordPage:
         """Return a page for etcd's `request` that a peer has too, as of min_revision or later.
 
         read_page reads this member's copy, while the peer reads its own.
@@ -98,7 +98,7 @@ class ReadConfirmer:
         page = await self._read_page(query)
         return PageDigest(page.header.revision, hash_page(page)) if page else PageDigest(0, b"")
 
-    async def _reread_page(self, query: HashPage, page: Page, other: PageDigest) -> Page | None:
+    async def _reread_page(self, query: HashPage, page: RecordPage, other: PageDigest) -> RecordPage | None:
         """Return this member's page at the peer's revision, if only a concurrent write made them differ."""
         verify_page(page)
         if other.revision < query.min_revision or other.revision == page.header.revision:
@@ -107,7 +107,7 @@ class ReadConfirmer:
         is_equal = same_revision_page is not None and hash_page(same_revision_page) == other.digest
         return same_revision_page if is_equal else None
 
-    async def _read_page(self, query: HashPage) -> Page | None:
+    async def _read_page(self, query: HashPage) -> RecordPage | None:
         """Return None if this member has applied the log, but lacks the query's revision."""
         request = {
             "key": query.start,
@@ -120,7 +120,7 @@ class ReadConfirmer:
             if is_current:
                 await self._unconfirmed_records.commit_barrier()
             try:
-                page = await self._gateway.call("kv/range", request, Page, LONG_TIMEOUT_SECONDS)
+                page = await self._gateway.call("kv/range", request, RecordPage, LONG_TIMEOUT_SECONDS)
             except UnavailableError as error:
                 if "future revision" not in str(error):
                     raise

@@ -58,13 +58,15 @@ class _KeyValue(msgspec.Struct):
     mod_revision: int = 0
 
 
-class Page(msgspec.Struct):
+class RecordPage(msgspec.Struct):
     header: Header = msgspec.field(default_factory=Header)
     kvs: list[_KeyValue] = []
     more: bool = False
 
 
-PageConfirmer = Callable[[str, dict[str, Any], int, Callable[[], Awaitable[Page]]], Awaitable[Page]]
+PageConfirmer = Callable[
+    [str, dict[str, Any], int, Callable[[], Awaitable[RecordPage]]], Awaitable[RecordPage]
+]
 
 
 class _BarrierResponse(msgspec.Struct):
@@ -77,7 +79,7 @@ class _NestedResponse(msgspec.Struct):
 
 
 class _OperationResponse(msgspec.Struct):
-    response_range: Page = msgspec.field(default_factory=Page)
+    response_range: RecordPage = msgspec.field(default_factory=RecordPage)
     response_txn: _NestedResponse = msgspec.field(default_factory=_NestedResponse)
 
 
@@ -126,9 +128,9 @@ class RecordClient:
         async with _limit_duration():
             min_revision = await self._wait_for_barrier()
 
-        async def read_page(request: dict[str, Any]) -> Page:
-            async def read_own_page() -> Page:
-                page = await self._call_with_retries("kv/range", request, Page)
+        async def read_page(request: dict[str, Any]) -> RecordPage:
+            async def read_own_page() -> RecordPage:
+                page = await self._call_with_retries("kv/range", request, RecordPage)
                 page.header.revision = request.get("revision", page.header.revision)  # etcd gives the latest.
                 return page
 
@@ -173,7 +175,7 @@ class RecordClient:
 
     async def rename_record(self, key: str, new_key: str) -> None:
         """Rename key, if it exists. Only for a member that is the only voter, and does not serve yet."""
-        response = await self._gateway.call("kv/range", {"key": key.encode()}, Page)
+        response = await self._gateway.call("kv/range", {"key": key.encode()}, RecordPage)
         for item in response.kvs:
             put = _create_put(new_key.encode(), _decode_value(item))
             await self._gateway.call(
@@ -190,7 +192,7 @@ class RecordClient:
         for keys in (receipts, *({"key": key.encode()} for key in renamed_keys)):
             request = {**keys, **options, "serializable": True, "keys_only": True}
             try:
-                if (await self._gateway.call("kv/range", request, Page, LONG_TIMEOUT_SECONDS)).kvs:
+                if (await self._gateway.call("kv/range", request, RecordPage, LONG_TIMEOUT_SECONDS)).kvs:
                     return True
             except UnavailableError as error:
                 if "has been compacted" in str(error):
@@ -209,9 +211,9 @@ class RecordClient:
         With revision 0, each page is read at the latest revision.
         """
 
-        async def read_page(request: dict[str, Any]) -> Page:
+        async def read_page(request: dict[str, Any]) -> RecordPage:
             request = request | {"revision": str(revision)}
-            return await self._gateway.call("kv/range", request, Page, LONG_TIMEOUT_SECONDS)
+            return await self._gateway.call("kv/range", request, RecordPage, LONG_TIMEOUT_SECONDS)
 
         return _iterate_range(read_page, b"\0", b"\0", is_snapshot=False)
 
@@ -289,7 +291,7 @@ class RecordClient:
 
 
 async def _iterate_range(
-    read_page: Callable[[dict[str, Any]], Awaitable[Page]],
+    read_page: Callable[[dict[str, Any]], Awaitable[RecordPage]],
     start: bytes,
     end: bytes,
     is_snapshot: bool,
@@ -349,7 +351,7 @@ def _create_value_header(key: bytes, value: bytes) -> bytes:
     return bytes([FORMAT_VERSION]) + zlib.crc32(value, zlib.crc32(key)).to_bytes(4, "little")
 
 
-def verify_page(page: Page) -> None:
+def verify_page(page: RecordPage) -> None:
     """Raise CorruptRecordError if a record fails its checksum."""
     for item in page.kvs:
         _decode_value(item)

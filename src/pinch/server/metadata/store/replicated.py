@@ -22,7 +22,7 @@ from pinch.server.metadata.store.peers import PEER_PATH, PeerClient, PeerRequest
 from pinch.server.metadata.store.process import find_etcd
 from pinch.server.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.server.metadata.store.settings import JoinHook, MemberSettings, PeerCaller
-from pinch.server.metadata.store.supervisor import Supervisor
+from pinch.server.metadata.store.supervisor import MemberSupervisor
 
 _REQUEST_DECODER: msgspec.json.Decoder[PeerRequest] = msgspec.json.Decoder(PeerRequest)
 
@@ -51,7 +51,7 @@ class EtcdStore(KeyValueStore):
         self._peers = PeerClient(settings, call_peer)
         self._before_join = before_join
         self._bootstrap = bootstrap
-        self._supervisor: Supervisor | None = None
+        self._supervisor: MemberSupervisor | None = None
         self._task: asyncio.Task[None] | None = None
 
     async def start(self) -> None:
@@ -61,7 +61,7 @@ class EtcdStore(KeyValueStore):
         except PinchError:
             await self._directory.close()
             raise
-        self._supervisor = Supervisor(
+        self._supervisor = MemberSupervisor(
             self._settings, self._directory, self._peers, self._before_join, self._bootstrap
         )
         self._task = asyncio.create_task(self._supervisor.run())
@@ -116,7 +116,7 @@ class EtcdStore(KeyValueStore):
             supervisor.corruption = error
             raise
 
-    def _get_supervisor(self) -> Supervisor:
+    def _get_supervisor(self) -> MemberSupervisor:
         if self._supervisor is None:
             raise UnavailableError(f"metadata replica {self._settings.name} is stopped")
         return self._supervisor

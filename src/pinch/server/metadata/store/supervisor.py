@@ -28,7 +28,7 @@ from pinch.server.metadata.store.gate import (
     decide_action,
     is_recovery_blocked,
 )
-from pinch.server.metadata.store.gateway import EtcdGateway, Member
+from pinch.server.metadata.store.gateway import EtcdGateway, EtcdMember
 from pinch.server.metadata.store.interface import StoreState
 from pinch.server.metadata.store.peer_port import listen_on_peer_port, probe_peer_port
 from pinch.server.metadata.store.peers import (
@@ -66,7 +66,7 @@ PERSISTENT_FAILURE_COUNT = 6  # More than the quarantine of a corrupt copy takes
 logger = logging.getLogger(__name__)
 
 
-class Supervisor:
+class MemberSupervisor:
     def __init__(
         self,
         settings: MemberSettings,
@@ -176,7 +176,7 @@ class Supervisor:
                 return await self.records.commit_barrier()
             return await self._change_membership(request)
 
-    async def _change_membership(self, request: AddLearner | PromoteLearner) -> list[Member] | None:
+    async def _change_membership(self, request: AddLearner | PromoteLearner) -> list[EtcdMember] | None:
         if isinstance(request, AddLearner):
             if request.stale_learner_id is not None and any(
                 member.id == request.stale_learner_id and member.is_learner
@@ -269,7 +269,7 @@ class Supervisor:
                 detail = "; ".join(self._peers.mismatches.values()) or action.reason
                 self.state = StoreState("waiting", detail=detail)
             elif isinstance(action, Join) and action.stale_learner_id not in (None, stale_learner_id):
-                # Its peer may have begun the join between two reports, so a later round has to confirm it.
+                # The learner may have begun to join between two reports, so a later round checks again.
                 stale_learner_id = action.stale_learner_id
             elif isinstance(action, Recover) and (conflict := self._find_conflict(reports)):
                 self.state = StoreState("waiting", detail=conflict, is_failing=True)
@@ -292,7 +292,7 @@ class Supervisor:
         previous_id = next((member.id for member in sponsor.members if own_url in member.peer_urls), None)
         async with listen_on_peer_port(self._settings) as is_listening:
             request = AddLearner(sponsor.incarnation, name, previous_id, stale_learner_id, is_listening)
-            members = await self._peers.send_request(sponsor.name, request, list[Member])
+            members = await self._peers.send_request(sponsor.name, request, list[EtcdMember])
         member_id = next(member.id for member in members if own_url in member.peer_urls)
         urls = {url for member in members for url in member.peer_urls}
         names = [name for name in self._settings.peer_addresses if self._settings.get_peer_url(name) in urls]
@@ -355,7 +355,7 @@ class Supervisor:
         copy = tail.etcd_directory if tail else await self._directory.allocate_copy()
         try:
             if tail is not None:
-                await self._directory.seal_log(tail, term)
+                await self._directory.append_commit_record(tail, term)
             async with self._create_process(copy, "recover" if tail else "create") as process:
                 wait_for_start = functools.partial(wait_until, process, self._is_only_voter)
                 if tail is None:

@@ -52,7 +52,7 @@ class LogTail:
         return position.entry_index <= self.last_indexes.get(position.term, -1)
 
     def append_position(self, position: LogPosition) -> None:
-        if position.entry_index <= self.position.entry_index:  # It replaces the entries from its index on.
+        if position.entry_index <= self.position.entry_index:  # The entry truncates the log at its index.
             self.last_indexes = {
                 term: index for term, index in self.last_indexes.items() if index < position.entry_index
             }
@@ -80,7 +80,7 @@ def read_log_tail(etcd_directory: Path) -> LogTail | None:
     return tail if tail.member_id else None
 
 
-def seal_log(tail: LogTail, term: int, applied_index: int = 0, commit_all: bool = True) -> None:
+def append_commit_record(tail: LogTail, term: int, applied_index: int = 0, commit_all: bool = True) -> None:
     """Commit the whole log, make its member a voter, and move to term, which must exceed tail's.
 
     `etcd --force-new-cluster` discards every entry after the stored commit index, which lags behind

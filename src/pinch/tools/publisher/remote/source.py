@@ -21,7 +21,7 @@ from pinch.tools.publisher.remote.ftp_files import FtpFiles
 from pinch.tools.publisher.remote.http_files import HttpFiles
 from pinch.tools.publisher.remote.s3_files import S3Files
 from pinch.tools.publisher.source import (
-    Source,
+    PublishSource,
     SourceFile,
     check_limits,
     create_directory,
@@ -42,7 +42,7 @@ BACKENDS: dict[str, type[RemoteFiles]] = {
 }
 
 
-class RemoteSource(Source):
+class RemoteSource(PublishSource):
     batch_piece_count = 128  # Each costs up to two requests.
 
     def __init__(

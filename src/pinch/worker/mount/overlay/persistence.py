@@ -14,7 +14,7 @@ from pinch.worker.mount.overlay.records import iterate_changes
 from pinch.worker.mount.overlay.retained_files import RetainedFiles
 from pinch.worker.mount.overlay.tree import Overlay
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, sync_path
-from pinch.worker.outputs.state import Change
+from pinch.worker.outputs.state import OutputChange
 
 SYNC_THREAD_COUNT = 16  # A file system commits concurrent syncs together.
 
@@ -115,16 +115,18 @@ def restore_overlay(overlay: Overlay) -> None:
     root = os.fsencode(overlay.output.path)
     # A list of all statuses would take more memory than the nodes.
     files = ((path, 2, os.lstat(os.path.join(root, path))) for path in sorted(walk_tree(root, b"")))
-    items: Iterator[tuple[bytes, int, Change | os.stat_result]] = heapq.merge(
+    items: Iterator[tuple[bytes, int, OutputChange | os.stat_result]] = heapq.merge(
         changes, files, key=lambda item: item[:2]
     )
     linked_nodes: dict[int, Node] = {}
     for path, _, item in items:
         directory, _, name = path.rpartition(b"/")
-        parent = find_directory(overlay, directory, isinstance(item, Change) and item.source is not None)
+        parent = find_directory(
+            overlay, directory, isinstance(item, OutputChange) and item.source is not None
+        )
         if parent is None:  # The server died after removing the directory, and before saving the state.
             overlay.has_outdated_state = True
-        elif isinstance(item, Change):
+        elif isinstance(item, OutputChange):
             restore_change(overlay, parent, name, item)
         elif (node := overlay.get_child(parent, name)) and node.is_directory and stat.S_ISDIR(item.st_mode):
             node.is_stored = True
@@ -156,7 +158,7 @@ def find_directory(overlay: Overlay, path: bytes, creates_missing: bool) -> Node
     return directory
 
 
-def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) -> None:
+def restore_change(overlay: Overlay, parent: Node, name: bytes, change: OutputChange) -> None:
     if change.source is None:
         parent.children[name] = None
         parent.hidden_names.add(name)

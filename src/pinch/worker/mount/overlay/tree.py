@@ -29,7 +29,7 @@ from pinch.worker.outputs.snapshot import (
     link_file,
     sync_path,
 )
-from pinch.worker.outputs.state import Change, PendingStep, append_move
+from pinch.worker.outputs.state import OutputChange, PendingStep, append_move
 
 
 class Overlay:
@@ -214,7 +214,7 @@ class Overlay:
                 self.unsynced_directories.remove(directory)
             directory = directory.links[0][0] if directory.links else None
 
-    def _list_records(self) -> tuple[list[Change], dict[str, int]]:
+    def _list_records(self) -> tuple[list[OutputChange], dict[str, int]]:
         nodes = self.version_nodes.values()
         return list(iterate_changes(nodes)), get_directory_times(nodes)
 
@@ -463,7 +463,7 @@ class Overlay:
             os.rename(self.get_stored_path(node), self._get_child_path(*node.links[0]))
             node.hide_source()
             *hiding_changes, change = describe_move(node, node.source, *node.links[0])
-            append_move(self.output.path, [*hiding_changes, Change("", change.source)])
+            append_move(self.output.path, [*hiding_changes, OutputChange("", change.source)])
             node.source, node.has_patch, node.is_stored = None, False, True
             del self.version_nodes[node.node_id]
             self._store_attributes(node)
