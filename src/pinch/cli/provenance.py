@@ -7,7 +7,7 @@ from pinch.cli._output import print_json
 from pinch.cli.versions import describe_provenance
 from pinch.model.names import parse_location
 from pinch.model.protocol import Provenance
-from pinch.tools.saving.provenance import find_writer
+from pinch.tools.publisher.provenance import find_writer
 from pinch.worker.reports.formatting import format_time, print_fields
 
 CONTINUATION_NOTE = "The run has continued an output directory, so an earlier run may be the writer"

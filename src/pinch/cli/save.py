@@ -23,8 +23,7 @@ from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.publisher.derivation import parse_version_path
 from pinch.tools.publisher.options import PublishOptions
 from pinch.tools.saving.preparation import OutsideChangesError, check_source, prepare_save
-from pinch.tools.saving.provenance import describe_writer
-from pinch.tools.saving.run_directory import open_run_directory
+from pinch.tools.saving.run_directory import describe_writer, open_run_directory
 from pinch.tools.saving.selection import escape_path
 from pinch.tools.saving.source import RecordedSource
 from pinch.tools.saving.writer import SaveWriter

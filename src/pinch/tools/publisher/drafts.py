@@ -20,11 +20,11 @@ from pinch.tools.publisher.digest_cache import CommitAttempt, DigestCache
 from pinch.tools.publisher.inherited import list_lost_paths
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.options import PublishOptions
+from pinch.tools.publisher.provenance import select_inherited_items
 from pinch.tools.publisher.registration import AttemptLog
 from pinch.tools.publisher.source import PublishSource
 from pinch.tools.publisher.spool import SourceFileTable
 from pinch.tools.publisher.versions import VersionClient
-from pinch.tools.saving.provenance import select_inherited_items
 
 ChangeChecker = Callable[[Change], None]
 

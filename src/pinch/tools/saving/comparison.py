@@ -1,15 +1,8 @@
 """The three-way comparison that decides a save. It does no I/O and knows no file format."""
 
 from collections.abc import Mapping
-from typing import NamedTuple
 
-
-class FileFingerprint(NamedTuple):
-    """What a save compares of a file, directory or symlink. The modification time is omitted."""
-
-    mode: int
-    digest: str | None  # See `compute_file_digest`.
-
+from pinch.tools.publisher.stored_files import FileFingerprint
 
 Tree = Mapping[bytes, FileFingerprint]
 """The files by path. Trees that are compared may leave out any path that `origin` and `latest` have equal."""

@@ -9,11 +9,11 @@ from typing import NamedTuple
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.stored_files import FileFingerprint, iterate_subtrees, load_states
 from pinch.tools.saving.array_encodings import check_array_encodings, read_stored_file
-from pinch.tools.saving.comparison import FileFingerprint, find_conflicts
+from pinch.tools.saving.comparison import find_conflicts
 from pinch.tools.saving.run_view import RunView
 from pinch.tools.saving.source import RecordedSource
-from pinch.tools.saving.stored_files import iterate_subtrees, load_states
 from pinch.worker.outputs.record import RunSummary
 
 TreeFinder = Callable[[str], VersionTree | None]

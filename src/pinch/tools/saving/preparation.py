@@ -12,6 +12,7 @@ from pinch.model.protocol import Version
 from pinch.model.symlinks import resolve_path
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.stored_files import find_entries, iterate_subtrees
 from pinch.tools.publisher.virtual_datasets import check_virtual_datasets
 from pinch.tools.saving.plan import SavePlan, create_missing_origin_error
 from pinch.tools.saving.replacement import list_parents
@@ -23,7 +24,6 @@ from pinch.tools.saving.run_view import (
     list_roots,
 )
 from pinch.tools.saving.source import RecordedSource
-from pinch.tools.saving.stored_files import find_entries, iterate_subtrees
 
 
 class OutsideChangesError(UsageError):

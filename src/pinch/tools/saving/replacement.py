@@ -15,7 +15,7 @@ from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.manifest_merge import Edit, list_content_keys, merge_edits
 from pinch.tools.publisher.manifest_writer import ManifestSummary
-from pinch.tools.saving.stored_files import find_entries, iterate_subtrees
+from pinch.tools.publisher.stored_files import find_entries, iterate_subtrees
 
 DIRECTORY_MODE = stat.S_IFDIR | 0o755
 

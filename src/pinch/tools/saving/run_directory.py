@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import glob
 import os
+import shlex
 from collections.abc import Iterator
 from typing import NamedTuple
 from urllib.parse import unquote_to_bytes
@@ -11,6 +12,8 @@ from urllib.parse import unquote_to_bytes
 import msgspec
 
 from pinch.common.errors import UsageError
+from pinch.model.protocol import MAX_COMMAND_CHARACTERS
+from pinch.tools.publisher.provenance import WriterRun
 from pinch.worker.outputs.adoption import summarize_writer
 from pinch.worker.outputs.record import (
     OUTPUT_RECORD_NAME,
@@ -127,3 +130,13 @@ def _load_directory(path: str, report: RecordedRun | None, accepts_unrecorded: b
             f"Run the analysis again. If the content is right, {adoption}"
         )
     return RunDirectory(path, run, {unquote_to_bytes(file.path): file for file in files}, state)
+
+
+def describe_writer(directory: RunDirectory, user: str) -> WriterRun:
+    run, state = directory.run, directory.state
+    command = shlex.join(run.command)
+    if len(command) > MAX_COMMAND_CHARACTERS:
+        command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
+    inputs = run.input_versions | (state.input_versions if state else {})
+    has_earlier_runs = state is not None and (state.previous_writer_id is not None or not state.writer_run_id)
+    return WriterRun(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs, run.is_adopted)

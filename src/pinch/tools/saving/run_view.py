@@ -9,10 +9,9 @@ from urllib.parse import unquote_to_bytes
 from pinch.common.errors import UsageError
 from pinch.model.manifest import join_path
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.saving.comparison import FileFingerprint
+from pinch.tools.publisher.stored_files import FileFingerprint, iterate_subtrees, load_states
 from pinch.tools.saving.replacement import DIRECTORY_MODE, list_parents
 from pinch.tools.saving.selection import SaveScope
-from pinch.tools.saving.stored_files import iterate_subtrees, load_states
 from pinch.worker.outputs.record import RecordedFile, compute_file_digest
 from pinch.worker.outputs.state import OutputChange
 

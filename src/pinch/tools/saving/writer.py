@@ -13,12 +13,12 @@ from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.derivation import DerivedManifestWriter
 from pinch.tools.publisher.manifest_merge import Edit
 from pinch.tools.publisher.manifest_writer import ManifestSummary
+from pinch.tools.publisher.provenance import WriterRun, copy_items, create_items
 from pinch.tools.publisher.source import Piece
+from pinch.tools.publisher.stored_files import iterate_stored_files, load_states
 from pinch.tools.saving.plan import SaveEdits, SavePlan, TreeFinder
-from pinch.tools.saving.provenance import WriterRun, copy_items, create_items
 from pinch.tools.saving.replacement import complete_edits, list_parents, write_manifest
 from pinch.tools.saving.source import CHANGED_PROBLEM, create_file_error
-from pinch.tools.saving.stored_files import iterate_stored_files, load_states
 from pinch.worker.outputs.record import compute_data_digest, compute_file_digest
 
 

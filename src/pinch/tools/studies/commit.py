@@ -21,10 +21,7 @@ from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.derivation import DerivedManifestWriter
 from pinch.tools.publisher.manifest_merge import Edit, list_content_keys
 from pinch.tools.publisher.manifest_writer import ManifestSummary
-from pinch.tools.publisher.uploader import Uploader
-from pinch.tools.saving.comparison import FileFingerprint, find_conflicts
-from pinch.tools.saving.plan import TreeFinder
-from pinch.tools.saving.provenance import (
+from pinch.tools.publisher.provenance import (
     ATTRIBUTION_PREFIX,
     DEPENDENCIES_PREFIX,
     WRITER_PREFIX,
@@ -33,8 +30,11 @@ from pinch.tools.saving.provenance import (
     load_attributions,
     load_writers,
 )
+from pinch.tools.publisher.stored_files import FileFingerprint, StoredFile, iterate_subtrees, load_states
+from pinch.tools.publisher.uploader import Uploader
+from pinch.tools.saving.comparison import find_conflicts
+from pinch.tools.saving.plan import TreeFinder
 from pinch.tools.saving.replacement import complete_edits, write_manifest
-from pinch.tools.saving.stored_files import StoredFile, iterate_subtrees, load_states
 from pinch.tools.studies.dependencies import ABSENT_RESULT_REASON, TaskInputs, find_stale_tasks
 from pinch.tools.studies.results import (
     diagnose_missing_chunk,

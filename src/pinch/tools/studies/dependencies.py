@@ -12,7 +12,7 @@ from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.exclusions import iterate_ancestors
-from pinch.tools.saving.provenance import WriterRun
+from pinch.tools.publisher.provenance import WriterRun
 from pinch.worker.ipc.path_log import (
     LISTING,
     LOOKUP,

@@ -12,8 +12,8 @@ from pinch.model.studies import Study
 from pinch.tools.cluster.administration import fetch_versions
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.saving.provenance import WriterRun, load_dependencies, load_writers
-from pinch.tools.saving.stored_files import find_entries
+from pinch.tools.publisher.provenance import WriterRun, load_dependencies, load_writers
+from pinch.tools.publisher.stored_files import find_entries
 from pinch.tools.studies.dependencies import TaskInputs
 
 RESULT_CONCURRENCY = 64

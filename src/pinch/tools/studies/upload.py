@@ -19,13 +19,13 @@ from pinch.model.studies import Attempt
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.digest_cache import DigestCache
+from pinch.tools.publisher.provenance import DEPENDENCIES_PREFIX, create_item
 from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
 from pinch.tools.publisher.transfer import Transfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.saving.plan import SavePlan
 from pinch.tools.saving.preparation import check_source
-from pinch.tools.saving.provenance import DEPENDENCIES_PREFIX, create_item, describe_writer
-from pinch.tools.saving.run_directory import RunDirectory, open_run_directory
+from pinch.tools.saving.run_directory import RunDirectory, describe_writer, open_run_directory
 from pinch.tools.saving.run_view import compute_results_view
 from pinch.tools.saving.selection import escape_path
 from pinch.tools.saving.source import RecordedSource

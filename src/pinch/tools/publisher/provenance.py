@@ -5,7 +5,6 @@ changed that file. So a derived version keeps these items unread. A whole tree g
 """
 
 import os
-import shlex
 import stat
 from collections.abc import Iterable, Mapping
 from operator import itemgetter
@@ -16,13 +15,10 @@ from blake3 import blake3
 
 from pinch.common.errors import FormatError, NotFoundError, UsageError
 from pinch.model.manifest import Entry
-from pinch.model.protocol import MAX_COMMAND_CHARACTERS
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.manifest_merge import Edit
-from pinch.tools.saving.comparison import FileFingerprint
-from pinch.tools.saving.run_directory import RunDirectory
-from pinch.tools.saving.stored_files import iterate_subtrees, load_states
+from pinch.tools.publisher.stored_files import FileFingerprint, iterate_subtrees, load_states
 
 DEPENDENCIES_PREFIX = b"ud"  # Followed by a writer's ID.
 ATTRIBUTION_PREFIX = b"uf"  # Followed by a path.
@@ -53,16 +49,6 @@ class WriterRun(msgspec.Struct, frozen=True, omit_defaults=True):
 class Attribution(msgspec.Struct, frozen=True, array_like=True):
     writer_id: bytes
     state: FileFingerprint
-
-
-def describe_writer(directory: RunDirectory, user: str) -> WriterRun:
-    run, state = directory.run, directory.state
-    command = shlex.join(run.command)
-    if len(command) > MAX_COMMAND_CHARACTERS:
-        command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
-    inputs = run.input_versions | (state.input_versions if state else {})
-    has_earlier_runs = state is not None and (state.previous_writer_id is not None or not state.writer_run_id)
-    return WriterRun(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs, run.is_adopted)
 
 
 def create_item(key: bytes, value: object) -> Edit:

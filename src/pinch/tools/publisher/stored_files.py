@@ -16,10 +16,16 @@ from pinch.model.manifest import (
 )
 from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.manifest_merge import list_content_keys
-from pinch.tools.saving.comparison import FileFingerprint
 from pinch.worker.outputs.record import compute_data_digest, compute_file_digest
 
 LOOKUP_BATCH_SIZE = 4096
+
+
+class FileFingerprint(NamedTuple):
+    """What a save compares of a file, directory or symlink. The modification time is omitted."""
+
+    mode: int
+    digest: str | None  # See `compute_file_digest`.
 
 
 class StoredFile(NamedTuple):
