@@ -7,12 +7,13 @@ import gzip
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+from benchmarks.lru_simulation import LruSimulation
 from benchmarks.report import print_table
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK
 from pinch.model.names import parse_size
 from pinch.policy.predictors.ensemble import PREDICTOR_NAMES
 from pinch.policy.scheduler.budget import divide_budget
-from pinch.policy.simulator.baselines import LruSimulation, count_belady_misses, get_read_keys
+from pinch.policy.simulator.baselines import count_belady_misses, get_read_keys
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest, split_reads

@@ -16,7 +16,8 @@ LAYERS = [
     *(f"worker.{name}" for name in ("client", "outputs", "mount", "gateway", "run")),
     *(f"server.{name}" for name in ("node", "storage", "cache", "metadata")),
     *(f"tools.{name}" for name in ("iteration", "process_pool", "cluster")),
-    "tools",  # `publisher` and `datasets` use each other's modules.
+    *(f"tools.datasets.{name}" for name in ("fetcher", "tree", "diff")),  # The readers of a version.
+    *(f"tools.{name}" for name in ("publisher", "datasets", "saving", "studies")),
     *(f"tools.{name}" for name in ("planning", "doctor", "demo")),
     "cli",
 ]

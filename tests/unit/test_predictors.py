@@ -3,12 +3,12 @@ import random
 
 import pytest
 
+from benchmarks.lru_simulation import LruSimulation
 from benchmarks.readers import simulate_rerun
 from pinch.policy.inference.protocol import Forecast
 from pinch.policy.predictors.paths import Substitution, find_analogue, find_next_name, is_analogous
 from pinch.policy.scheduler.budget import divide_budget
 from pinch.policy.scheduler.scheduler import Scheduler
-from pinch.policy.simulator.baselines import LruSimulation
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest, split_reads

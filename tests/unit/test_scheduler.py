@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from benchmarks.lru_simulation import LruSimulation
 from pinch.common.errors import AdmissionError
 from pinch.model.access import Access, get_block_keys
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK
@@ -15,7 +16,7 @@ from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES,
 from pinch.policy.scheduler.instructions import Fetch, Reply, Spill
 from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
-from pinch.policy.simulator.baselines import LruSimulation, count_belady_misses, get_read_keys
+from pinch.policy.simulator.baselines import count_belady_misses, get_read_keys
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
