@@ -60,7 +60,7 @@ ENDING_RUN_TIMEOUT_SECONDS = 10
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
 
 
-class ActiveRun(NamedTuple):
+class ServedRun(NamedTuple):
     agent: Child
     owner: socket.socket  # Closed once the run's index is free, which is what the owner waits for.
     status: RunStatus
@@ -89,7 +89,7 @@ class SharedAgent:
             print_notice(f"{HUNG_DISK_MESSAGE}, so the agent has no disk cache. {HUNG_DISK_REMEDY}")
             self._directory = Path(os.devnull)
         self._store = SharedBlockStore(layout.disk_slot_count, layout.max_run_count)
-        self._runs: dict[int, ActiveRun] = {}  # By run index.
+        self._runs: dict[int, ServedRun] = {}  # By run index.
         self._hung_pids: set[int] = set()  # Agents that have ended, but have a thread blocked on the disk.
         self._selector = selectors.PollSelector()
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
@@ -221,7 +221,7 @@ class SharedAgent:
         file_descriptors = [self._scratch_file.descriptor] if self._scratch_file else []
         agent = Child(main, owner.fileno(), *file_descriptors, *descriptors)
         status = RunStatus(address, launch.reference, get_peer_credentials(owner)[0], agent.pid)
-        self._runs[run_index] = ActiveRun(agent, owner, status)
+        self._runs[run_index] = ServedRun(agent, owner, status)
         callback = functools.partial(self._end_run, run_index)
         self._selector.register(agent.connection, selectors.EVENT_READ, callback)
 
