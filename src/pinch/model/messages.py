@@ -1,4 +1,4 @@
-"""Messages among publishers, administrators and nodes. docs/formats.md lists their endpoints."""
+"""Messages among publishers, administrators and nodes."""
 
 from enum import IntEnum
 from typing import Annotated, Literal
