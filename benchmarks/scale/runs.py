@@ -27,6 +27,7 @@ REPORT_KEYS = (
     "unused_prefetch_bytes",
     "stall_seconds",
     "miss_count",
+    "predictors",
 )
 TERMINATION_TIMEOUT_SECONDS = 5
 
