@@ -31,6 +31,7 @@ IDENTITY_FILE_NAME = "identity.json"
 BOOTSTRAP_FILE_NAME = "bootstrap"  # Acts as --bootstrap, until the replica has served once.
 DISK_THREAD_COUNT = 32
 MEMORY_RELEASE_INTERVAL_SECONDS = 10
+GC_THRESHOLD = 10_000  # With the default, a burst of connections causes repeated full collections.
 
 ServeFunction = Callable[[DiskMonitor], Coroutine[Any, Any, None]]
 """Returns once the disk has failed and recovered."""
@@ -121,6 +122,7 @@ def run_node(settings: NodeSettings, data_directory: Path, serve: ServeFunction)
     configure_logging(settings.name)
     retain_large_buffers()
     gc.freeze()
+    gc.set_threshold(GC_THRESHOLD)
     timeout_seconds = scale_timeout(settings.tuning.disk_timeout_seconds)
     check_identity = _Identity(settings, data_directory).check_directory
     failure_count = 0
