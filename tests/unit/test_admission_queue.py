@@ -68,3 +68,14 @@ def test_only_the_first_runs_of_a_study_find_the_replica_quiet():
     rate = AdmissionRate()
     assert [rate.record_admission(index / 50) for index in range(500)] == [True] * 4 + [False] * 496
     assert all(rate.record_admission(seconds) for seconds in range(20, 60, 2))
+
+
+def test_a_burst_needs_many_recent_admissions():
+    rate = AdmissionRate()
+    for seconds in range(100):
+        rate.record_admission(seconds)
+        assert not rate.is_in_burst(seconds)
+    for _ in range(admission_queue.BURST_COUNT):
+        rate.record_admission(100)
+    assert rate.is_in_burst(100)
+    assert not rate.is_in_burst(100 + admission_queue.BURST_SECONDS)

@@ -17,17 +17,21 @@ MAX_REFUSED_COUNT = 16384
 RETRIES_PER_SECOND = 200
 MAX_RETRY_AFTER_SECONDS = 10
 MAX_QUIET_COUNT, QUIET_SECONDS = 4, 4  # More admissions in that time may be the start of a study.
+BURST_COUNT, BURST_SECONDS = 32, 3  # With that many, work that only affects speed yields to admissions.
 
 
 class AdmissionRate:
     def __init__(self) -> None:
-        self._times = deque([-math.inf] * MAX_QUIET_COUNT, MAX_QUIET_COUNT)
+        self._times = deque([-math.inf] * BURST_COUNT, BURST_COUNT)
 
     def record_admission(self, now: float) -> bool:
         """Return whether this replica is quiet (journal/prefetch-regression.md)."""
-        is_quiet = now - self._times[0] > QUIET_SECONDS
+        is_quiet = now - self._times[-MAX_QUIET_COUNT] > QUIET_SECONDS
         self._times.append(now)
         return is_quiet
+
+    def is_in_burst(self, now: float) -> bool:
+        return now - self._times[0] < BURST_SECONDS
 
 
 class RetrySchedule:

@@ -14,8 +14,8 @@ from pinch.server.metadata.admission_queue import RetrySchedule
 MAX_TOTAL_BYTES = 128 << 20
 BYTES_PER_SEGMENT = 1000
 EXPIRY_SECONDS = 30  # After the last extension.
-LEADER_REQUESTS_PER_SECOND = 50
-FOLLOWER_REQUESTS_PER_SECOND = 250
+LEADER_REQUESTS_PER_SECOND = 25
+FOLLOWER_REQUESTS_PER_SECOND = 100
 MAX_DELAY_SECONDS = 30
 
 TraceKey = tuple[str, bool, bytes]  # The dataset ID, whether the key is a command's, and the key.

@@ -34,6 +34,7 @@ class RunEndpoints:
         traces: TraceStore,
         signer: TokenSigner,
         caches: CacheEndpoints,
+        rate: AdmissionRate,
     ) -> None:
         self._registry = registry
         self._fence = fence
@@ -41,7 +42,7 @@ class RunEndpoints:
         self._traces = traces
         self._signer = signer
         self._queue = AdmissionQueue()
-        self._rate = AdmissionRate()
+        self._rate = rate
         self._caches = caches
 
     def get_routes(self) -> list[web.RouteDef]:

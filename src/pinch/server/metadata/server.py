@@ -13,6 +13,7 @@ from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.tasks import repeat_forever
 from pinch.common.transport.tokens import TokenSigner, TokenVerifier
 from pinch.model.chunk_request import RangeRequest
+from pinch.server.metadata.admission_queue import AdmissionRate
 from pinch.server.metadata.audit_client import AuditClient
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.backup_endpoints import BackupEndpoints
@@ -139,7 +140,8 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         auditor = Auditor(catalog, fence, manifests, audit_client)
         reader = ChunkReader(pages, verifier, partial(create_missing_error, store))
         registry = RunRegistry(store, catalog)
-        trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
+        admission_rate = AdmissionRate()
+        trace_endpoints = TraceEndpoints(traces, http, peer_addresses, admission_rate)
         checkpoints = CheckpointFile(disk, fence, verifier)
         tokens = TokenEndpoints(settings, store, catalog, signer, verifier, http)
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
@@ -157,7 +159,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         routes = [
             *deduplicator.get_routes(),
             *caches.get_routes(),
-            *RunEndpoints(registry, fence, manifests, traces, signer, caches).get_routes(),
+            *RunEndpoints(registry, fence, manifests, traces, signer, caches, admission_rate).get_routes(),
             *PlacementEndpoints(fence).get_routes(),
             *RelayEndpoints(fence, http, lambda name: name in monitor.heartbeats).get_routes(),
             *trace_endpoints.get_routes(),

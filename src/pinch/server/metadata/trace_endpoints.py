@@ -19,11 +19,13 @@ from pinch.common.transport.server import (
 from pinch.common.transport.tasks import gather_all, repeat_forever, wait_for_event
 from pinch.model.messages import SegmentKey, TraceChange, TraceChanges, TraceCursor
 from pinch.model.protocol import MAX_TRACE_SEGMENT_BYTES, TraceQuery, TraceSummary, TraceUpload
+from pinch.server.metadata.admission_queue import AdmissionRate
 from pinch.server.metadata.trace_store import TraceStore, get_run_identity
 
 MAX_SEGMENT_COUNT = 1 << 20
 LONG_POLL_SECONDS = 10
 COPY_INTERVAL_SECONDS = 0.2  # Under load, one page then carries many changes.
+MAX_COPY_DELAY_SECONDS = 10  # Of each page, during a burst of admissions.
 SEGMENTS_PER_REQUEST = 64
 RETENTION_INTERVAL_SECONDS = 3600
 MAX_DUPLICATE_COUNT = 8  # In each window, on each replica.
@@ -48,7 +50,10 @@ class DuplicateLimiter:
 
 
 class TraceEndpoints:
-    def __init__(self, store: TraceStore, http: HttpClient, peer_addresses: list[str]) -> None:
+    def __init__(
+        self, store: TraceStore, http: HttpClient, peer_addresses: list[str], admission_rate: AdmissionRate
+    ) -> None:
+        self._admission_rate = admission_rate
         self._store = store
         self._http = http
         self._cursors = dict.fromkeys(peer_addresses, TraceCursor())
@@ -101,9 +106,10 @@ class TraceEndpoints:
     async def _search_traces(self, request: web.Request) -> web.Response:
         dataset_id = request.match_info["dataset_id"]
         get_claims(request).require_dataset_id("read", dataset_id)
-        return create_response(
-            await self._store.search_traces(dataset_id, await read_message(request, TraceQuery))
-        )
+        query = await read_message(request, TraceQuery)
+        if self._admission_rate.is_in_burst(time.monotonic()):
+            return create_response([])
+        return create_response(await self._store.search_traces(dataset_id, query))
 
     async def _list_changes(self, request: web.Request) -> web.Response:
         get_claims(request).require_role("admin")
@@ -125,6 +131,9 @@ class TraceEndpoints:
             self._next_change = asyncio.Event()
 
     async def _copy_changes(self, address: str) -> None:
+        deadline = time.monotonic() + MAX_COPY_DELAY_SECONDS
+        while self._admission_rate.is_in_burst(time.monotonic()) and time.monotonic() < deadline:
+            await asyncio.sleep(COPY_INTERVAL_SECONDS)
         body = await self._http.send_request(
             address,
             "POST",
