@@ -1,6 +1,7 @@
 """Failover, hedging and waiting for a busy replica."""
 
 import asyncio
+import itertools
 import math
 import socket
 import ssl
@@ -40,13 +41,16 @@ class Replicas:
             raise outcome
         return outcome
 
-    async def call(self, timeout_seconds=60, hedge_delay_seconds=60, unreachable_timeout_seconds=math.inf):
+    async def call(
+        self, timeout_seconds=60, hedge_delay_seconds=60, unreachable_timeout_seconds=math.inf, **options
+    ):
         return await send_with_failover(
             self.addresses,
             self.send_request,
             timeout_seconds,
             hedge_delay_seconds,
             unreachable_timeout_seconds,
+            **options,
         )
 
 
@@ -55,6 +59,25 @@ async def test_silent_and_failed_replicas_are_passed_and_the_answering_one_comes
     assert await replicas.call(hedge_delay_seconds=0.01) == b"reply"
     assert replicas.addresses[0] == "c"
     assert replicas.requests.count("a") == 1
+
+
+@pytest.mark.parametrize(("is_responsive", "expected_requests"), [(True, ["a"]), (False, ["a", "b"])])
+async def test_a_replica_that_answers_other_requests_is_hedged_later(
+    monkeypatch, is_responsive, expected_requests
+):
+    monkeypatch.setattr(failover, "RESPONSIVE_HEDGE_DELAY_SECONDS", 60)
+    replicas, progress = Replicas(a=[SILENT], b=[b"reply"]), itertools.count(step=is_responsive)
+    call = replicas.call(hedge_delay_seconds=0, get_progress=lambda _: next(progress))
+    task = asyncio.create_task(call)
+    await asyncio.wait([task], timeout=0.1 if is_responsive else None)
+    assert replicas.requests == expected_requests
+    task.cancel()
+
+
+async def test_a_responsive_replica_is_hedged_too(monkeypatch):
+    monkeypatch.setattr(failover, "RESPONSIVE_HEDGE_DELAY_SECONDS", 0.01)
+    replicas, progress = Replicas(a=[SILENT], b=[b"reply"]), itertools.count()
+    assert await replicas.call(hedge_delay_seconds=0, get_progress=lambda _: next(progress)) == b"reply"
 
 
 async def test_rounds_are_at_least_the_minimum_backoff_apart():

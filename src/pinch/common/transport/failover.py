@@ -19,6 +19,9 @@ MIN_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 0.5
 BUSY_HEDGE_DELAY_SECONDS = 3
 MAX_BUSY_SECONDS = 120
+# Added if the replica has answered anything meanwhile. It is then probably busy, as are the others, and each
+# hedge would cost them a handshake and a duplicate (journal/many-machines.md).
+RESPONSIVE_HEDGE_DELAY_SECONDS = 2
 
 
 class ConnectionFailedError(UnavailableError):
@@ -48,6 +51,7 @@ async def send_with_failover(
     hedge_delay_seconds: float,
     unreachable_timeout_seconds: float,
     min_backoff_seconds: float = 0,
+    get_progress: Callable[[str], int] = lambda address: 0,
 ) -> bytes:
     """Return the first response, or raise the first error that another replica would repeat.
 
@@ -55,6 +59,7 @@ async def send_with_failover(
     replica is tried. If every replica refuses connections, this fails after unreachable_timeout_seconds. A
     busy replica is asked again when it says, for MAX_BUSY_SECONDS; then this raises AdmissionError. If a
     majority uses another protocol, no quorum can use this one, and this raises ProtocolMismatchError at once.
+    get_progress returns a number that grows whenever the replica at an address sends something.
     """
     busy_deadline = time.monotonic() + MAX_BUSY_SECONDS
     while True:
@@ -66,6 +71,7 @@ async def send_with_failover(
                 hedge_delay_seconds,
                 unreachable_timeout_seconds,
                 min_backoff_seconds,
+                get_progress,
             )
         except BusyError as error:
             if time.monotonic() > busy_deadline:
@@ -85,6 +91,7 @@ async def _send_hedged(
     hedge_delay_seconds: float,
     unreachable_timeout_seconds: float,
     min_backoff_seconds: float,
+    get_progress: Callable[[str], int],
 ) -> bytes:
     started_at = time.monotonic()
     deadline = started_at + timeout_seconds
@@ -94,16 +101,20 @@ async def _send_hedged(
     round_count = 0
     has_contact = False
     mismatched_addresses: set[str] = set()
+
+    async def wait_for_attempts(seconds: float) -> set[asyncio.Task[bytes]]:
+        timeout = min(seconds, deadline - time.monotonic())
+        return (await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED))[0]
+
     try:
         while time.monotonic() < deadline:
             if untried:
                 address = untried.pop(0)
                 attempts[asyncio.create_task(send_request(address))] = address
-            done, _ = await asyncio.wait(
-                attempts,
-                timeout=min(hedge_delay_seconds, deadline - time.monotonic()),
-                return_when=asyncio.FIRST_COMPLETED,
-            )
+            initial_progress = {item: get_progress(item) for item in attempts.values()}
+            done = await wait_for_attempts(hedge_delay_seconds)
+            if not done and any(get_progress(item) > value for item, value in initial_progress.items()):
+                done = await wait_for_attempts(min(RESPONSIVE_HEDGE_DELAY_SECONDS, timeout_seconds / 2))
             for task in sorted(done, key=lambda task: task.exception() is not None):
                 address, error = attempts.pop(task), task.exception()
                 if not isinstance(error, UnavailableError) or isinstance(error, StaleEpochError | BusyError):

@@ -44,6 +44,11 @@ class PipelinedClient:
         connection = self._connections.get(address)
         return connection.connect_seconds if connection else 0
 
+    def get_progress(self, address: str) -> int:
+        """Return a number that grows when the server completes a handshake or sends bytes."""
+        connection = self._connections.get(address)
+        return 1 + connection.received_bytes if connection and connection.is_connected else 0
+
     def add_connection(self, connection: Connection, sent_target: str | None = None) -> None:
         """A request for `sent_target` is on its way already, so `send_request` will only await that one."""
         self._connections[connection.address] = connection

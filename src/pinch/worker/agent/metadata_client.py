@@ -95,4 +95,5 @@ class MetadataClient:
             timeout,
             min(hedge_delay, timeout / len(self.addresses)),
             UNREACHABLE_TIMEOUT_SECONDS,
+            get_progress=self._client.get_progress,
         )
