@@ -1,9 +1,12 @@
 import functools
+import math
 import random
+
+import pytest
 
 from pinch.common.transport.sources import Source
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
-from pinch.policy.routing.router import Router
+from pinch.policy.routing.router import Route, Router
 from pinch.policy.routing.speeds import HALF_LIFE_SECONDS
 from pinch.policy.routing.tier import (
     FORWARDED_START_BLOCKS,
@@ -111,6 +114,32 @@ def test_slow_node_is_avoided_until_its_estimate_has_decayed():
     assert choose_sources(0) == {fast}
     fast.queued_blocks = 0
     assert choose_sources(3 * HALF_LIFE_SECONDS) == {slow, fast}
+
+
+def test_request_to_a_suspect_is_hedged_early_until_it_answers_in_time():
+    cluster_map = ClusterMap(1, NODES[:2], OWNER_PAIR.pack(0, 1))
+    router = create_router(0.02)
+    slow, fast = sources = [router._get_source(node.address) for node in cluster_map.nodes]
+
+    def get_delays():
+        return [router.get_early_hedge_delay(Route(source, "name"), 16) for source in sources]
+
+    for source in sources * 20:
+        router.record_response(source, 16, 0.03, 0)
+    router.record_response(slow, 16, 0.075, 0)
+    assert get_delays() == [math.inf, math.inf]
+    router.record_response(slow, 16, 0.105, 0)  # A tenth of the rate.
+    assert get_delays() == [pytest.approx(0.03, rel=0.1), math.inf]
+    assert {
+        router.choose_route(cluster_map, digest, 0, may_use_caches=False).source for digest in DIGESTS
+    } == {fast}
+    router.record_load(90)
+    assert get_delays() == [math.inf, math.inf]
+    router.record_load(0)
+    assert router.speeds.get_slowdown(slow.address, 100) == 1
+    assert get_delays()[0] < math.inf
+    router.record_response(slow, 16, 0.03, 100)
+    assert get_delays() == [math.inf, math.inf]
 
 
 def test_no_node_is_slow_when_all_are():

@@ -1,18 +1,21 @@
 """Chooses among a chunk's caches and replicas."""
 
+import math
 import random
 from collections.abc import Callable, Container, Sequence
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from pinch.model.chunk_request import MAX_LOAD_PERCENT, MAX_PEER_REQUEST_BLOCKS
 from pinch.model.placement import ClusterMap, StorageNode
-from pinch.policy.routing.speeds import NodeSpeeds
+from pinch.policy.routing.speeds import MIN_SLOWDOWN, NodeSpeeds
 from pinch.policy.routing.tier import CacheTier
 
 COLD_CONNECTION_BLOCKS = 32  # What a new connection costs a node.
 # A new connection or a forwarding proxy counts as this many queued blocks, so one replica sends a chunk.
 DETOUR_BLOCKS = 64
 LOAD_SAMPLE_WEIGHT = 1 / 16
+MAX_EARLY_HEDGE_LOAD = 0.7  # Above it, the other replica has no capacity to spare.
+MIN_EARLY_HEDGE_SECONDS = 0.01
 
 
 class SourceState(Protocol):
@@ -62,6 +65,15 @@ class Router(Generic[S]):
         round_trip_seconds = self.tier.round_trip_seconds
         self.speeds.record_response(source.address, queued_blocks, elapsed_seconds, round_trip_seconds, now)
 
+    def get_early_hedge_delay(self, route: Route[S], block_count: int) -> float:
+        """A request to a suspect replica is hedged once a normal one would have answered. Else infinity."""
+        is_suspect = route.replica_name is not None and self.speeds.is_suspect(route.source.address)
+        if not is_suspect or self._load > MAX_EARLY_HEDGE_LOAD:
+            return math.inf
+        return max(
+            self.speeds.get_expected_seconds(route.queued_blocks + block_count), MIN_EARLY_HEDGE_SECONDS
+        )
+
     def choose_route(
         self,
         cluster_map: ClusterMap,
@@ -98,7 +110,7 @@ class Router(Generic[S]):
             own_blocks = self.speeds.round_trip_blocks + (0 if is_small else MAX_PEER_REQUEST_BLOCKS)
             load = slowdown * (source.queued_blocks + detour_blocks + own_blocks) + self._random.random()
             # All readers of a small range ask the same partition, whose proxy then has it, unless it is slow.
-            is_first_slow |= not index and slowdown > 1
+            is_first_slow |= not index and slowdown >= MIN_SLOWDOWN
             count = 1 if is_proxy and is_small and not is_first_slow else preferred_count
             cost = (replica.is_avoided(now), 0 if index < count and index < replica_count else index, load)
             if cost < best_cost:

@@ -141,6 +141,7 @@ class Fetcher:
             if not route.source.is_warm:
                 self.tier.record_direct_connection()
         transfer.last_send_time = now
+        transfer.early_hedge_delay = self.router.get_early_hedge_delay(route, len(transfer.missing_indexes))
         self._send_request(transfer, route, now)
         return True
 
@@ -451,7 +452,8 @@ class Fetcher:
             self.tier.is_cache(item.address) for item in transfer.active_sources
         )
         hedge_delay = self._hedging.get_hedge_delay(is_holder) + 2 * lag_seconds
-        is_late = is_awaited and now - transfer.last_send_time > hedge_delay
+        late_seconds = min(hedge_delay, transfer.early_hedge_delay + 2 * lag_seconds)
+        is_late = is_awaited and now - transfer.last_send_time > late_seconds
         is_abandoned = all(
             source in silent or (source.fingerprint and source.avoid_until > now)
             for source in transfer.active_sources

@@ -67,6 +67,7 @@ class Transfer:
     request_count: int = 0  # Without an outcome yet.
     start_time: float = field(default_factory=time.monotonic)
     last_send_time: float = 0
+    early_hedge_delay: float = math.inf  # In seconds from last_send_time.
     awaited_since: float | None = None  # Progress and suspensions move it forward.
     interrupt_time: float = math.inf  # From then on, it fails as soon as it is stalled.
     active_sources: set[Source] = field(default_factory=set)
