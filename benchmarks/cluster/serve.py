@@ -32,6 +32,7 @@ class Server(NamedTuple):
     process_id: int
     config: ClientConfig
     chunk_paths: list[Path]
+    is_cache: bool = False
 
 
 def evict_files(paths: list[Path]) -> None:

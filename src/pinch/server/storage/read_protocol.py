@@ -14,8 +14,10 @@ import msgspec
 
 from pinch.common.errors import PinchError
 from pinch.common.system.linux import TCP_NOTSENT_LOWAT
+from pinch.common.transport.send_threads import send_threads
 from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
+from pinch.common.transport.tls_transport import TlsTransport
 from pinch.model.chunk_request import REDIRECT_STATUS, RangeRequest
 from pinch.model.chunk_serving import format_response_head
 from pinch.model.digest import BLOCK_BYTES
@@ -24,7 +26,8 @@ from pinch.server.storage.request_queue import QueuedRequest, RequestQueue, Resp
 
 MAX_QUEUED_REQUEST_BYTES = 256 << 10
 WRITE_BYTES = 256 << 10
-THROTTLED_READ_BYTES = 1 << 20  # In one call, so that a hard disk seeks once for a request.
+# For a throttled read, so that a hard disk seeks once for a request, and for a send thread.
+LARGE_WRITE_BYTES = 1 << 20
 MESSAGE_COST_BYTES = 32 << 10  # The share of WRITE_BYTES that a response without blocks uses.
 # More in the kernel would hide a congested link from load shedding, and let greedy clients fill its queue.
 MAX_UNSENT_BYTES = 512 << 10
@@ -141,13 +144,15 @@ class ReadProtocol(asyncio.Protocol):
             self._wait_for_result(entry, cache.start_response(entry))
             return MESSAGE_COST_BYTES
         read_data = partial(self._read_data, request, self._range, self._queue.count_skipped(entry))
+        is_threaded = isinstance(self._transport, TlsTransport) and send_threads.has_free_thread()
+        write_bytes = LARGE_WRITE_BYTES if is_threaded else WRITE_BYTES
         is_throttled = reader.disk_scheduler.is_throttled(self._user, is_prefetch)
         with contextlib.suppress(BlockingIOError):
             io = reader.resident_io if is_throttled else reader.cached_io
-            return self._send_data(entry, *read_data(io, WRITE_BYTES))
+            return self._send_data(entry, *read_data(io, write_bytes))
         byte_count = min(
             self._range.remaining_bytes if self._range else max(request.block_count, 1) * BLOCK_BYTES,
-            THROTTLED_READ_BYTES if is_throttled else WRITE_BYTES,
+            LARGE_WRITE_BYTES if is_throttled else write_bytes,
         )
         read_file = partial(
             read_data, reader.throttled_io if is_throttled else reader.blocking_io, byte_count
