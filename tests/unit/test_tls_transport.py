@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from pinch.common.transport import tls_transport
 from pinch.common.transport.listener import Listener
 from pinch.common.transport.send_threads import SendThreads
-from pinch.common.transport.tls_transport import TLS_RECORD_BYTES, create_node_context
+from pinch.common.transport.tls_transport import TLS_RECORD_BYTES, DeferredBuffer, create_node_context
 from pinch.tools.cluster.ports import reserve_port
 from tests.support.waiting import TIMEOUT_SECONDS
 from tests.unit.test_listener import HOST, create_contexts
@@ -85,6 +85,7 @@ def test_close_sends_buffered_data_and_reports_the_loss_once(contexts):
         def connection_made(self, transport):
             super().connection_made(transport)
             transport.write(data)
+            transport.write(DeferredBuffer(len(data), lambda: data))
             transport.write(b"end")
             transport.close()
             transport.write(b"ignored")
@@ -106,7 +107,7 @@ def test_close_sends_buffered_data_and_reports_the_loss_once(contexts):
             return stream.read()
 
     async def read_all(port):
-        assert await asyncio.to_thread(read_stream, port) == data + b"end"
+        assert await asyncio.to_thread(read_stream, port) == 2 * data + b"end"
 
     run_client(contexts[0], ClosingProtocol, read_all)
     assert events == ["paused", "lost"]

@@ -29,6 +29,23 @@ SSL_MODE_ENABLE_PARTIAL_WRITE = 1
 Buffer = bytes | bytearray | memoryview
 
 
+class DeferredBuffer:
+    """Data that a send thread loads just before it encrypts it. An OSError aborts the connection."""
+
+    def __init__(self, size: int, load_data: Callable[[], Buffer]) -> None:
+        self._size = size
+        self._load_data = load_data
+        self._data: Buffer | None = None
+
+    def __len__(self) -> int:
+        return self._size
+
+    def get_data(self) -> Buffer:
+        if self._data is None:
+            self._data = self._load_data()
+        return self._data
+
+
 def create_node_context(certificate_file: Path, key_file: Path) -> SSL.Context:
     """Create a context that presents a node certificate. Clients authenticate with tokens."""
     context = SSL.Context(SSL.TLS_SERVER_METHOD)
@@ -57,7 +74,9 @@ class TlsTransport(asyncio.Transport):
         self._tls = SSL.Connection(context, connection)
         self._tls.set_accept_state()
         self._protocol = protocol
-        self._unsent_buffers: deque[Buffer] = deque()  # OpenSSL knows how much of the first it has sent.
+        self._unsent_buffers: deque[Buffer | DeferredBuffer] = (
+            deque()
+        )  # OpenSSL knows its position in the first.
         self._unsent_bytes = 0
         self._max_unsent_bytes = DEFAULT_WRITE_BUFFER_BYTES
         self._is_connected = False
@@ -96,7 +115,7 @@ class TlsTransport(asyncio.Transport):
         """`low` is ignored: writing resumes when the buffer is empty."""
         self._max_unsent_bytes = DEFAULT_WRITE_BUFFER_BYTES if high is None else high
 
-    def write(self, data: Buffer) -> None:
+    def write(self, data: Buffer | DeferredBuffer) -> None:
         """`data` is not copied, so the caller must not modify it afterwards."""
         if self._is_closing or not data:
             return
@@ -105,7 +124,7 @@ class TlsTransport(asyncio.Transport):
             if len(data) > TLS_RECORD_BYTES:
                 self._set_corked(True)
             try:
-                self._tls.send(data)
+                self._tls.send(cast(Buffer, data))
                 return
             except SSL.WantWriteError:
                 self._loop.add_writer(self._socket.fileno(), self._handle_event, self._send_buffers)
@@ -204,7 +223,7 @@ class TlsTransport(asyncio.Transport):
                 return
             self._set_corked(True)
             try:
-                self._tls.send(self._unsent_buffers[0])
+                self._tls.send(cast(Buffer, self._unsent_buffers[0]))
             except SSL.WantWriteError:
                 self._loop.add_writer(self._socket.fileno(), self._handle_event, self._send_buffers)
                 return
@@ -218,8 +237,10 @@ class TlsTransport(asyncio.Transport):
             self._is_writing_paused = False
             self._protocol.resume_writing()
 
-    def _should_use_thread(self, data: Buffer) -> bool:
-        return len(data) >= MIN_BUFFER_BYTES and send_threads.has_free_thread()
+    def _should_use_thread(self, data: Buffer | DeferredBuffer) -> bool:
+        return isinstance(data, DeferredBuffer) or (
+            len(data) >= MIN_BUFFER_BYTES and send_threads.has_free_thread()
+        )
 
     def _start_threaded_send(self) -> None:
         if not self._is_sending_in_thread:
@@ -227,17 +248,18 @@ class TlsTransport(asyncio.Transport):
             send_data = partial(self._send_in_thread, self._unsent_buffers[0])
             send_threads.submit_call(send_data, self._finish_threaded_send)
 
-    def _send_in_thread(self, data: Buffer) -> type[Exception] | None:
+    def _send_in_thread(self, buffer: Buffer | DeferredBuffer) -> type[Exception] | None:
         """Return the type of the error, if any."""
-        with self._thread_lock:
-            try:
+        try:
+            data = buffer.get_data() if isinstance(buffer, DeferredBuffer) else buffer
+            with self._thread_lock:
                 self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)  # It raises after `abort`.
                 try:
                     self._tls.send(data)
                 finally:
                     self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
-            except (SSL.Error, OSError) as error:
-                return type(error)
+        except (SSL.Error, OSError, MemoryError) as error:
+            return type(error)
         return None
 
     def _finish_threaded_send(self, error_type: type[Exception] | None) -> None:

@@ -61,15 +61,20 @@ class ResidentIO(CachedIO):
     """Submits nothing to the disk, which even a read that fails with RWF_NOWAIT does."""
 
     def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
-        length = len(buffer) + offset % mmap.PAGESIZE
-        start = offset - offset % mmap.PAGESIZE
-        residency = ctypes.create_string_buffer(-(-length // mmap.PAGESIZE))  # Zeros after any failure.
-        address = _libc.mmap(None, length, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, start)
-        _libc.mincore(address, length, residency)
-        _libc.munmap(address, length)
-        if 0 in residency.raw:
+        if not is_resident(descriptor, offset, len(buffer)):
             raise BlockingIOError
         super().read_into(descriptor, buffer, offset)
+
+
+def is_resident(descriptor: int, offset: int, length: int) -> bool:
+    """Whether the page cache has the whole range."""
+    start = offset - offset % mmap.PAGESIZE
+    length += offset - start
+    residency = ctypes.create_string_buffer(-(-length // mmap.PAGESIZE))  # Zeros after any failure.
+    address = _libc.mmap(None, length, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, start)
+    _libc.mincore(address, length, residency)
+    _libc.munmap(address, length)
+    return 0 not in residency.raw
 
 
 class BlockingIO:

@@ -17,7 +17,7 @@ from pinch.common.system.linux import TCP_NOTSENT_LOWAT
 from pinch.common.transport.send_threads import send_threads
 from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
-from pinch.common.transport.tls_transport import TlsTransport
+from pinch.common.transport.tls_transport import DeferredBuffer, TlsTransport
 from pinch.model.chunk_request import REDIRECT_STATUS, RangeRequest
 from pinch.model.chunk_serving import format_response_head
 from pinch.model.digest import BLOCK_BYTES
@@ -149,7 +149,7 @@ class ReadProtocol(asyncio.Protocol):
         is_throttled = reader.disk_scheduler.is_throttled(self._user, is_prefetch)
         with contextlib.suppress(BlockingIOError):
             io = reader.resident_io if is_throttled else reader.cached_io
-            return self._send_data(entry, *read_data(io, write_bytes))
+            return self._send_data(entry, *read_data(io, write_bytes, is_threaded))
         byte_count = min(
             self._range.remaining_bytes if self._range else max(request.block_count, 1) * BLOCK_BYTES,
             LARGE_WRITE_BYTES if is_throttled else write_bytes,
@@ -193,22 +193,25 @@ class ReadProtocol(asyncio.Protocol):
         skip_count: int,
         io: FileIO,
         max_bytes: int,
-    ) -> tuple[BlockRange, bytearray]:
+        may_defer: bool = False,
+    ) -> tuple[BlockRange, bytearray | DeferredBuffer]:
         prefix = b""
         if block_range is None:
             block_range = self._reader.open_range(io, request)
             table = block_range.block_table
             prefix = self._format_head(200, len(table) + block_range.remaining_bytes, skip_count) + table
-        return block_range, block_range.read_data(io, prefix, max_bytes)
+        return block_range, block_range.read_data(io, prefix, max_bytes, may_defer)
 
     def _format_head(self, status: int, length: int, skip_count: int) -> bytes:
         return format_response_head(status, length, skip_count, self._reader.load_meter.load_percent)
 
-    def _send_data(self, entry: QueuedRequest, block_range: BlockRange, data: bytearray) -> int:
+    def _send_data(
+        self, entry: QueuedRequest, block_range: BlockRange, data: bytearray | DeferredBuffer
+    ) -> int:
         if self._entry is None:
             self._queue.remove_request(entry)
         self._entry, self._range = (entry, block_range) if block_range.remaining_bytes else (None, None)
-        self._transport.write(data)
+        cast(TlsTransport, self._transport).write(data)  # No other transport gets a DeferredBuffer.
         self._reader.statistics.sent_bytes += len(data)
         return len(data)
 
