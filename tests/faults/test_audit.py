@@ -123,7 +123,11 @@ def test_alert_fires_without_a_status_request(create_cluster, tmp_path):
     wait_until(lambda: scrape_node(cluster, address, token).get("pinch_lost_chunks"), "the metric")
     samples = scrape_node(cluster, address, token)
     case = {
-        "input_series": [{"series": name, "values": f"{value:f}x10"} for name, value in samples.items()],
+        "input_series": [
+            {"series": name, "values": f"{value:f}x10"}
+            for name, value in samples.items()
+            if value is not None
+        ],
         "promql_expr_test": [
             {
                 "expr": 'count(ALERTS{alertname="PinchLostChunks", alertstate="firing"})',

@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from tests.faults.test_restore_faults import bootstrap_replicas, restore_backup, write_backup
-from tests.support.faults import replace_disk
+from tests.support.faults import replace_disk, wait_for_node_state
 from tests.support.saves import PUBLISH_STEPS
 from tests.support.studies import Study
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -212,6 +212,45 @@ def test_task_fails_with_69_unless_its_results_are_on_two_nodes(create_cluster, 
     cluster.kill_nodes(cluster.storage_names[0])
     assert "on 2 nodes" in study.finish_task(process, status=69)
     assert study.get_states() == {"task": "failed"}
+
+
+PAUSED_RESULT = """
+import os, signal
+from pinch.tools.publisher.uploader import Uploader
+
+confirm_chunks = Uploader.confirm_chunks
+
+async def confirm_and_pause(*arguments):
+    Uploader.confirm_chunks = confirm_chunks
+    result = await confirm_chunks(*arguments)
+    os.kill(os.getpid(), signal.SIGSTOP)
+    return result
+
+Uploader.confirm_chunks = confirm_and_pause
+"""
+
+
+def test_results_are_confirmed_again_if_a_disk_is_emptied_before_they_are_recorded(create_cluster, tmp_path):
+    cluster = create_cluster(2, repair_bytes_per_second=1)
+    study = create_study(cluster, tmp_path)
+    (tmp_path / "sitecustomize.py").write_text(PAUSED_RESULT)
+    study.environment["PYTHONPATH"] = str(tmp_path)
+    process = study.start_task("task", "for n in 1 2 3 4 5 6; do seq $n 3000 > large-$n; done")
+    attempt_process = find_attempt_process(process)
+    process.stdin.write("0\n")
+    process.stdin.flush()
+    wait_until(lambda: attempt_process.status() == psutil.STATUS_STOPPED)
+    try:
+        cluster.kill_nodes("storage-0")
+        replace_disk(cluster, "storage-0")
+        cluster.start_node("storage-0")
+        wait_for_node_state(cluster, "storage-0", "reconciling")
+    finally:
+        attempt_process.resume()
+    assert process.wait(TIMEOUT_SECONDS) == 0, process.communicate()[1]
+    process.communicate()
+    paths = cluster.get_data_directory("storage-0").glob("chunks/*/*/*")
+    assert sum(path.read_bytes().endswith(create_sequence(6)) for path in paths) == 6
 
 
 def test_commit_repairs_one_damaged_copy_and_refuses_two(create_cluster, tmp_path):

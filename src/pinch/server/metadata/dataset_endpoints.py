@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from aiohttp import web
@@ -184,18 +184,24 @@ class DatasetEndpoints:
         name = authorize_dataset(request, "publish")
         commit = replace(await read_message(request, CommitRequest), author=get_claims(request).subject)
         guard = get_request_guard()
+        result = await self._catalog.commit_version(
+            name, commit, self.create_replicator(commit, guard), guard
+        )
+        self._queues[name].release_lease(commit.publish_id)
+        return create_response(result)
+
+    def create_replicator(
+        self, commit: CommitRequest, guard: RequestGuard
+    ) -> Callable[[str], Awaitable[None]]:
+        """Call it when the request arrives. The function that it returns receives the dataset ID."""
         confirmed_at = time.monotonic() - commit.confirmation_age_seconds
 
         async def replicate_manifest(dataset_id: str) -> None:
             if self._get_degradation_time(dataset_id) > confirmed_at:
-                raise ConflictError(
-                    f"a copy may have been lost since this publish of {name!r} confirmed them"
-                )
+                raise ConflictError("a copy may have been lost since this upload confirmed its chunks")
             await self.replicate_manifest(commit, guard, dataset_id)
 
-        result = await self._catalog.commit_version(name, commit, replicate_manifest, guard)
-        self._queues[name].release_lease(commit.publish_id)
-        return create_response(result)
+        return replicate_manifest
 
     async def replicate_manifest(self, commit: CommitRequest, guard: RequestGuard, dataset_id: str) -> None:
         """Return once a majority of the replicas each hold the whole manifest. The rest keep copying.

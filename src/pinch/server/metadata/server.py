@@ -166,7 +166,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             *live_trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *datasets.get_routes(),
-            *StudyEndpoints(studies, catalog, signer, datasets.replicate_manifest).get_routes(),
+            *StudyEndpoints(studies, catalog, signer, datasets.create_replicator).get_routes(),
             *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http, caches).get_routes(),
             *ReplicationEndpoints(catalog, fence, monitor, auditor).get_routes(),
             *BackupEndpoints(store, settings.cluster_id).get_routes(),

@@ -146,7 +146,7 @@ class StudyRegistry:
         name: str,
         attempt_id: str,
         end: AttemptEnd,
-        replicate_manifest: Callable[[str], Awaitable[None]],
+        replicate_manifest: Callable[[str], Awaitable[None]] | None,
         guard: RequestGuard,
     ) -> None:
         """A result has the conditions of a version's commit. Without one, the earlier result stays."""
@@ -157,6 +157,7 @@ class StudyRegistry:
             record, key, revision = await self._load_attempt(dataset, end.task_name, attempt_id)
             expected_revisions, result = {key: revision}, record.result
             if commit := end.commit:
+                assert replicate_manifest is not None
                 expected_revisions |= await self._catalog.check_confirmation(dataset, commit)
                 await replicate_manifest(dataset.record.dataset_id)
                 batch = dataset.record.study.open_batch

@@ -27,12 +27,12 @@ class StudyEndpoints:
         registry: StudyRegistry,
         catalog: Catalog,
         signer: TokenSigner,
-        replicate_manifest: Callable[[CommitRequest, RequestGuard, str], Awaitable[None]],
+        create_replicator: Callable[[CommitRequest, RequestGuard], Callable[[str], Awaitable[None]]],
     ) -> None:
         self._registry = registry
         self._catalog = catalog
         self._signer = signer
-        self._replicate_manifest = replicate_manifest
+        self._create_replicator = create_replicator
 
     def get_routes(self) -> list[web.RouteDef]:
         attempt_path = f"/v1/studies/{NAME}/attempts/{{attempt_id:[0-9a-f]{{32}}}}"
@@ -87,11 +87,7 @@ class StudyEndpoints:
     async def _end_attempt(self, request: web.Request) -> web.Response:
         name = authorize_dataset(request, "publish")
         end, guard = await read_message(request, AttemptEnd), get_request_guard()
-
-        async def replicate_manifest(dataset_id: str) -> None:
-            assert end.commit is not None
-            await self._replicate_manifest(end.commit, guard, dataset_id)
-
+        replicate_manifest = self._create_replicator(end.commit, guard) if end.commit else None
         await self._registry.end_attempt(
             name, request.match_info["attempt_id"], end, replicate_manifest, guard
         )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import tempfile
+import time
 from collections.abc import Iterator
 from functools import partial
 
@@ -114,12 +115,19 @@ def upload_results(
             pages = (ChunkReference(digest, len(data)) for digest, data in manifest.pages.iterate_items())
             await gather_all([transfer.upload_pages(pages), transfer.upload_missing_chunks(chunks)])
             confirmations: set[Confirmation] = set()
+            confirmed_at = time.monotonic()
             while True:
                 epoch, missing = await uploader.confirm_chunks(manifest.chunks, confirmations, upload_epoch)
                 if missing:
                     await transfer.upload_missing_chunks(missing)
                     continue
-                commit = CommitRequest(*summary, epoch, registration.collection_epoch, 0)
+                commit = CommitRequest(
+                    *summary,
+                    epoch,
+                    registration.collection_epoch,
+                    0,
+                    confirmation_age_seconds=time.monotonic() - confirmed_at,
+                )
                 try:
                     await send_request(
                         f"{task.attempt_path}/end", AttemptEnd(task.task_name, end.outcome, commit)
@@ -128,9 +136,10 @@ def upload_results(
                     return
                 except StaleEpochError:
                     await uploader.refresh_placement()
-                except ConflictError:  # A collection has begun, and may have deleted any of the chunks.
+                except ConflictError:  # A collection has begun, or a copy may have been lost.
                     registration = await prepare_upload()
                     await uploader.refresh_placement()
                     confirmations.clear()
+                    confirmed_at = time.monotonic()
 
         call_cluster(store_results, config)
