@@ -6,9 +6,9 @@ import click
 
 from pinch.common.errors import UsageError
 from pinch.common.system.notices import print_notice
-from pinch.model.names import is_immutable_version, parse_reference
+from pinch.model.names import format_list, is_immutable_version, parse_reference
 from pinch.worker.outputs.acceptance import adopt_output
-from pinch.worker.outputs.state import format_paths
+from pinch.worker.outputs.state import MAX_LISTED_PATH_COUNT
 
 
 @click.group()
@@ -36,7 +36,9 @@ def adopt_command(directory: str, references: tuple[str, ...]) -> None:
     if adoption.input_labels:
         print_notice(f"the results are recorded as coming from {', '.join(adoption.input_labels)}")
     if paths := adoption.deleted_paths:
-        print_notice(f"these paths of the version count as deleted: {format_paths(paths)}")
+        print_notice(
+            f"these paths of the version count as deleted: {format_list(paths, MAX_LISTED_PATH_COUNT)}"
+        )
     if adoption.replaced_directory:
         print_notice(f"the earlier content is in {adoption.replaced_directory}, which you may delete")
     click.echo(os.fsencode(adoption.directory))

@@ -1,8 +1,9 @@
-"""Parsers for what users type: version references, paths and sizes."""
+"""Parses and formats what users type and read: version references, paths, sizes and lists."""
 
 import os
 import posixpath
 import re
+from collections.abc import Sequence
 from decimal import Decimal
 
 from pinch.common.errors import UsageError
@@ -71,3 +72,9 @@ def format_size(size: float) -> str:
             return f"{size:.4g} {unit}"
         size /= 1024
     return f"{size:.4g} TiB"
+
+
+def format_list(items: Sequence[str], max_count: int = 5, separator: str = ", ") -> str:
+    """Join the first max_count items, and count the others."""
+    omitted_count = len(items) - max_count
+    return separator.join(items[:max_count]) + (f" and {omitted_count} more" if omitted_count > 0 else "")

@@ -9,6 +9,7 @@ from pinch.common.config import load_client_config
 from pinch.common.errors import AuthorizationError, PinchError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.tasks import run_for_each
+from pinch.model.names import format_list
 from pinch.model.placement import OWNER_FORMATS, ClusterMap
 from pinch.tools.cluster.administration import call_cluster, fetch_datasets
 from pinch.tools.doctor.finding import Finding
@@ -18,7 +19,6 @@ from pinch.worker.reports.formatting import format_time
 
 TIMEOUT_SECONDS = 5
 CONCURRENCY = 256
-MAX_LISTED_COUNT = 5
 CONFIG_REMEDY = "Get this cluster's client.toml from its operator, and set PINCH_CONFIG to its path"
 CA_REMEDY = f"The configuration is of another cluster, or its keys have been rotated since. {CONFIG_REMEDY}"
 TOKEN_REMEDY = "Have an operator issue a new one with `pinch token create`"
@@ -85,9 +85,7 @@ async def iterate_findings(
 
 def describe_token(token: str, dataset_names: list[str], expected_name: str | None) -> Finding:
     """The cluster has accepted `token`."""
-    readable = (
-        f"can read {format_list(dataset_names, ', ')}" if dataset_names else "is valid, with no dataset yet"
-    )
+    readable = f"can read {format_list(dataset_names)}" if dataset_names else "is valid, with no dataset yet"
     if expected_name is not None and expected_name not in dataset_names:
         remedy = "Check the name, publish the dataset, or have an operator issue a token for it"
         return Finding("Token", "failed", f"grants no dataset {expected_name!r}; it {readable}", remedy)
@@ -126,11 +124,7 @@ def describe_probes(check: str, node_count: int, errors: dict[str, PinchError], 
     return Finding(
         check,
         "warning" if can_run else "failed",
-        f"{detail}, which is {'enough' if can_run else 'too few'} for runs: {format_list(messages, '; ')}",
+        f"{detail}, which is {'enough' if can_run else 'too few'} for runs: "
+        + format_list(messages, separator="; "),
         CA_REMEDY if is_other_cluster else NETWORK_REMEDY,
     )
-
-
-def format_list(items: list[str], separator: str) -> str:
-    remainder = f" and {len(items) - MAX_LISTED_COUNT} more" if len(items) > MAX_LISTED_COUNT else ""
-    return separator.join(items[:MAX_LISTED_COUNT]) + remainder

@@ -4,7 +4,7 @@ import os
 import sqlite3
 import stat
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import partial
 from operator import itemgetter
 from typing import NamedTuple
@@ -16,6 +16,7 @@ from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import ENTRY_PREFIX, Entry, ManifestBuilder, parse_entry_key
 from pinch.model.messages import PublishRegistration
+from pinch.model.names import format_list
 from pinch.model.studies import Seal, Study, Task, list_ancestor_names
 from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.derivation import DerivedManifestWriter
@@ -45,7 +46,6 @@ from pinch.tools.studies.results import (
     visit_pending_results,
 )
 
-MAX_NAMED_TASK_COUNT = 5
 ALL_KEYS = KeyRanges([(b"", b"\xff")])
 
 
@@ -86,17 +86,12 @@ class CommitPlan:
                     self.locations[chunk] = task_name, path, index
 
 
-def summarize_names(names: Sequence[str]) -> str:
-    rest_count = len(names) - MAX_NAMED_TASK_COUNT
-    return ", ".join(names[:MAX_NAMED_TASK_COUNT]) + f" and {rest_count} more" * (rest_count > 0)
-
-
 def _check_counts(study: Study, options: CommitOptions) -> None:
     pending_count = sum(task.pending_result is not None for task in study.tasks)
     unfinished = [f"{task.name} ({task.state})" for task in study.tasks if task.state != "succeeded"]
     if unfinished and not options.is_partial:
         raise UsageError(
-            f"{len(unfinished)} task(s) of {study.name} have not succeeded: {summarize_names(unfinished)}. "
+            f"{len(unfinished)} task(s) of {study.name} have not succeeded: {format_list(unfinished)}. "
             "Wait for them, run them again, discard them, or pass --partial"
         )
     if not pending_count:
@@ -169,7 +164,7 @@ class StudyWriter(DerivedManifestWriter):
                 self._edits[root] = replace(plan.files[root].entry, mode=latest[root].mode)
         if base and (paths := find_conflicts(origin, result, latest)) and not self._options.replaces:
             raise UsageError(
-                f"conflict at {summarize_names([repr(os.fsdecode(path)) for path in paths])}: "
+                f"conflict at {format_list([repr(os.fsdecode(path)) for path in paths])}: "
                 f"{base.version.label} has a change there that no task has made. --replace discards it"
             )
         # A removed task must not reappear because a new one has its directory as a parent.
@@ -202,7 +197,7 @@ class StudyWriter(DerivedManifestWriter):
         if absent_names and not self._options.is_partial:
             raise UsageError(
                 f"the latest version of {study.name} lacks the committed results of "
-                f"{summarize_names(absent_names)}, since a version was deleted or replaced: "
+                f"{format_list(absent_names)}, since a version was deleted or replaced: "
                 "run those tasks again, discard them, or pass --partial"
             )
 
@@ -219,7 +214,7 @@ class StudyWriter(DerivedManifestWriter):
             remedy = f"`pinch study tasks {self._plan.study.name} --stale-on {labels[-1]}` lists"
             if not self._options.allows_mixed_inputs:
                 raise UsageError(
-                    f"the tasks have read {summarize_names(labels)}: run again those that {remedy}, and pass "
+                    f"the tasks have read {format_list(labels)}: run again those that {remedy}, and pass "
                     "--mixed-inputs"
                 )
             reference = f"{name}@{max(numbers, key=numbers.__getitem__)}"
@@ -231,9 +226,7 @@ class StudyWriter(DerivedManifestWriter):
                 raise UsageError(f"the newest input, {labels[-1]}, is deleted: run its tasks again") from None
             if reasons:
                 stale = [f"{task_name} ({reason})" for task_name, reason in sorted(reasons.items())]
-                raise UsageError(
-                    f"stale on {labels[-1]}: {summarize_names(stale)}. Run again all that {remedy}"
-                )
+                raise UsageError(f"stale on {labels[-1]}: {format_list(stale)}. Run again all that {remedy}")
 
     async def derive_manifest(self, base: VersionTree | None) -> ManifestSummary:
         self.time_ns = time.time_ns()

@@ -2,12 +2,12 @@
 
 import os
 import shlex
-from collections.abc import Sequence
 from urllib.parse import unquote_to_bytes
 
 import msgspec
 
 from pinch.common.errors import UsageError
+from pinch.model.names import format_list
 from pinch.worker.outputs.snapshot import (
     KILLED_MOUNT_NAME,
     STATE_DIRECTORY_NAME,
@@ -128,11 +128,6 @@ def format_adopt_command(directory: str) -> str:
     return f"pinch output adopt {shlex.quote(directory)}"
 
 
-def format_paths(paths: Sequence[str]) -> str:
-    omitted_count = len(paths) - MAX_LISTED_PATH_COUNT
-    return ", ".join(paths[:MAX_LISTED_PATH_COUNT]) + f" and {omitted_count} more" * (omitted_count > 0)
-
-
 def list_absent_paths(directory: str, changes: list[OutputChange]) -> list[str]:
     """Return the paths at which `changes` hide the version's entry, and `directory` has no other."""
     paths = (decode_path(change.path) for change in changes if change.source is None)
@@ -161,8 +156,9 @@ def check_complete(directory: str, state: OutputState) -> None:
             else "an earlier release has not recorded whether a run deleted each, or rewrote it"
         )
         raise UsageError(
-            f"the output directory {directory} lacks {format_paths(paths)}: {problem}. Restore what is "
-            f"missing, or delete the directory with its {STATE_DIRECTORY_NAME} to start again. "
+            f"the output directory {directory} lacks {format_list(paths, MAX_LISTED_PATH_COUNT)}: "
+            f"{problem}. Restore what is missing, "
+            f"or delete the directory with its {STATE_DIRECTORY_NAME} to start again. "
             f"To confirm the deletions, run: {command}"
         )
 
