@@ -78,7 +78,7 @@ class VersionRecord(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-class RunRecord(msgspec.Struct, frozen=True):
+class RunRegistrationRecord(msgspec.Struct, frozen=True):
     version_number: int
     subject: str
     started_at: float  # Unix time.
@@ -430,7 +430,7 @@ class Catalog:
             runs = {
                 record.key: run
                 for record in await self._store.get_range(f"runs/{dataset.record.dataset_id}/")
-                if (run := decode_record(record, RunRecord)).version_number == number
+                if (run := decode_record(record, RunRegistrationRecord)).version_number == number
             }
             readers = [run for run in runs.values() if run.claims is None or is_token_valid(run.claims)]
             if readers and not force:
@@ -538,7 +538,7 @@ class Catalog:
         return await guard.commit(Transaction(expected_revisions, values, deletes), result)
 
 
-def _describe_silent_runs(runs: Collection[RunRecord]) -> str:
+def _describe_silent_runs(runs: Collection[RunRegistrationRecord]) -> str:
     durations = [
         seconds for run in runs if (seconds := run.get_silent_seconds()) > 2 * RENEWAL_INTERVAL_SECONDS
     ]
@@ -548,5 +548,5 @@ def _describe_silent_runs(runs: Collection[RunRecord]) -> str:
     return f"; {len(durations)} are suspended or were killed (silent for at least {hours:.1f} h)"
 
 
-def _list_subjects(records: Collection[RunRecord] | Collection[PublishRecord]) -> str:
+def _list_subjects(records: Collection[RunRegistrationRecord] | Collection[PublishRecord]) -> str:
     return ", ".join(sorted({record.subject or "an unnamed user" for record in records})[:10])

@@ -10,7 +10,13 @@ from pinch.common.transport.status import ForbiddenError
 from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS, Claims
 from pinch.model.protocol import ActiveRun, AdmissionRequest
 from pinch.server.metadata.batching import Batcher
-from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, RunRecord, VersionRecord, decode_record
+from pinch.server.metadata.catalog import (
+    Catalog,
+    DatasetSnapshot,
+    RunRegistrationRecord,
+    VersionRecord,
+    decode_record,
+)
 from pinch.server.metadata.deduplication import RequestGuard
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
 
@@ -66,7 +72,9 @@ class RunRegistry:
                     if is_current or request.version == str(number)
                     else {dataset.key: dataset.revision}
                 )
-                value = msgspec.msgpack.encode(RunRecord(number, subject, time.time(), claims=claims))
+                value = msgspec.msgpack.encode(
+                    RunRegistrationRecord(number, subject, time.time(), claims=claims)
+                )
                 transaction = Transaction({run_key: ABSENT, **expected_revisions}, {run_key: value})
                 guard.check_client()
                 item = (dataset.record.dataset_id, guard.add_outcome(transaction, number))
@@ -74,7 +82,7 @@ class RunRegistry:
                     return record
                 if existing := await self._store.get(run_key):
                     # A repeated admission gets the registered version, even if there is a later one.
-                    run = decode_record(existing, RunRecord)
+                    run = decode_record(existing, RunRegistrationRecord)
                     if run.subject != subject:
                         raise ForbiddenError(f"the run {request.run_id} belongs to another user")
                     if run.claims not in (None, claims):
@@ -99,7 +107,7 @@ class RunRegistry:
         for record in await self._store.get_range("runs/"):
             _, dataset_id, run_id = record.key.split("/")
             if (name := names.get(dataset_id)) and is_visible(name):
-                run = decode_record(record, RunRecord)
+                run = decode_record(record, RunRegistrationRecord)
                 label = f"{name}@{run.version_number}"
                 runs.append(ActiveRun(run_id, label, run.subject, run.started_at, run.get_silent_seconds()))
         return runs
@@ -109,7 +117,7 @@ class RunRegistry:
         record = await self._store.get(f"runs/{dataset_id}/{run_id}")
         if record is None:
             raise NotFoundError(f"the run {run_id} has ended, or its version was deleted")
-        run = msgspec.structs.replace(decode_record(record, RunRecord), renewed_at=time.time())
+        run = msgspec.structs.replace(decode_record(record, RunRegistrationRecord), renewed_at=time.time())
         await self._store.commit({record.key: record.revision}, {record.key: msgspec.msgpack.encode(run)})
 
     async def end_run(self, dataset_id: str, run_id: str, guard: RequestGuard | None = None) -> None:
@@ -127,7 +135,7 @@ class RunRegistry:
         for (key, revision), seen_at in self._first_seen.items():
             if (
                 now - seen_at > min(MIN_OBSERVATION_SECONDS, REGISTRATION_LIFETIME_SECONDS)
-                and decode_record(runs[key, revision], RunRecord).get_silent_seconds()
+                and decode_record(runs[key, revision], RunRegistrationRecord).get_silent_seconds()
                 > REGISTRATION_LIFETIME_SECONDS
             ):
                 await self._store.commit({key: revision}, deletes=[key])

@@ -12,18 +12,18 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MAX_SYSTEM_TIME_SHARE = 1 / 50  # A helper that serves sockets or renames files spends far more in the kernel.
 
 
-class Sample(NamedTuple):
+class UsageSample(NamedTuple):
     user_ticks: int
     system_ticks: int
     read_count: int  # Of system calls. It is 0 if the kernel counts none.
     write_count: int
 
 
-def read_sample(pid: int) -> Sample:
+def read_sample(pid: int) -> UsageSample:
     times = read_process_file(pid, "stat").rpartition(b")")[2].split()[11:13] or [b"0", b"0"]
     fields = read_process_file(pid, "io").split()
     counters = dict(zip(fields[::2], map(int, fields[1::2]), strict=False))
-    return Sample(int(times[0]), int(times[1]), counters.get(b"syscr:", 0), counters.get(b"syscw:", 0))
+    return UsageSample(int(times[0]), int(times[1]), counters.get(b"syscr:", 0), counters.get(b"syscw:", 0))
 
 
 class SpinMeter:

@@ -12,8 +12,13 @@ import numpy as np
 
 from pinch.policy.inference.columns import Array, Column, is_index_shape, split_columns
 from pinch.policy.inference.formats.base import Decoder
-from pinch.policy.inference.formats.hdf5_file import PARSE_ERRORS, SourceFile
-from pinch.policy.inference.formats.hdf5_members import MAX_MEMBER_COUNT, MIN_MEMBER_COUNT, Link, MemberTable
+from pinch.policy.inference.formats.hdf5_file import PARSE_ERRORS, SourceFileObject
+from pinch.policy.inference.formats.hdf5_members import (
+    MAX_MEMBER_COUNT,
+    MIN_MEMBER_COUNT,
+    GroupLink,
+    MemberTable,
+)
 from pinch.policy.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read, Source
 from pinch.policy.inference.targets import (
     MIN_TARGET_BYTES,
@@ -43,10 +48,10 @@ GROUP_ENTRY_BYTES = 16
 MIN_GROUP_CHILD_COUNT = 4
 
 
-class ChunkTable:
+class ChunkOffsetTable:
     """The byte ranges of one chunked dataset."""
 
-    def __init__(self, file: SourceFile, path: str, dataset: Any, rates: tuple[float, ...]) -> None:
+    def __init__(self, file: SourceFileObject, path: str, dataset: Any, rates: tuple[float, ...]) -> None:
         self._path = path
         self._last_node = 0
         shape, chunk_shape = dataset.shape, dataset.chunks
@@ -111,7 +116,7 @@ class Hdf5Decoder(Decoder):
     def __init__(self, source: Source, path: str, size: int) -> None:
         self.path = path
         self._source = source
-        self._raw = SourceFile(source, path, size)
+        self._raw = SourceFileObject(source, path, size)
         self._file = h5py.File(self._raw, "r", rdcc_nbytes=0)
         configuration = self._file.id.get_mdc_config()
         configuration.set_initial_size = True
@@ -125,7 +130,7 @@ class Hdf5Decoder(Decoder):
         self._unread_columns: dict[str, int] = {}  # Dataset name to the block in which its data starts.
         self._contiguous: dict[str, ContiguousArray] = {}
         self._chunked_sizes: dict[str, int] = {}  # Datasets whose chunk table is not loaded.
-        self._tables: dict[str, ChunkTable] = {}
+        self._tables: dict[str, ChunkOffsetTable] = {}
         self._member_tables: dict[str, MemberTable] = {}  # By the group's name.
         self._link_count = 0
         self._recent_offsets: deque[int] = deque(maxlen=RECENT_OFFSET_COUNT)
@@ -212,11 +217,11 @@ class Hdf5Decoder(Decoder):
 
     def _list_group(self, name: str, group: Any) -> list[str]:
         """Return the members to scan. Those of a large group are scanned once the analysis opens them."""
-        links: list[Link] = []
+        links: list[GroupLink] = []
 
         def add_link(child: bytes, link: Any) -> bool | None:
             if link.type == h5py.h5l.TYPE_HARD:
-                links.append(Link(child.decode(), link.u, self._raw.last_offset))
+                links.append(GroupLink(child.decode(), link.u, self._raw.last_offset))
             return self._link_count + len(links) >= MAX_MEMBER_COUNT or None
 
         if self._object_count < MAX_OBJECT_COUNT:
@@ -264,7 +269,9 @@ class Hdf5Decoder(Decoder):
             chunk_count = math.prod(count_cells(dataset.shape, dataset.chunks))
             loaded_count = sum(table.chunk_count for table in self._tables.values())
             if loaded_count + chunk_count <= MAX_CHUNK_COUNT and len(self._tables) < MAX_TABLE_COUNT:
-                self._tables[name] = ChunkTable(self._raw, self.path, dataset, self._read_rates(dataset))
+                self._tables[name] = ChunkOffsetTable(
+                    self._raw, self.path, dataset, self._read_rates(dataset)
+                )
 
     def _read_rates(self, dataset: Any) -> tuple[float, ...]:
         """Look in the attributes of the dataset and of its group, and where NWB keeps the sampling rate."""

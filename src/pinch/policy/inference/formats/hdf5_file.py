@@ -18,7 +18,7 @@ CACHED_BLOCK_COUNT = 8
 PARSE_ERRORS = (OSError, KeyError, RuntimeError, ValueError, TypeError)
 
 
-class SourceFile(io.RawIOBase):
+class SourceFileObject(io.RawIOBase):
     """While `is_restricted`, a read fails unless its first block is a read or a requested one."""
 
     def __init__(self, source: Source, path: str, size: int) -> None:

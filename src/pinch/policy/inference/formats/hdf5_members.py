@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import h5py
 
-from pinch.policy.inference.formats.hdf5_file import PARSE_ERRORS, SourceFile
+from pinch.policy.inference.formats.hdf5_file import PARSE_ERRORS, SourceFileObject
 from pinch.policy.inference.source import BLOCK_BYTES, Extent, Read, Source
 from pinch.policy.inference.targets import Cell, GridTarget, Location
 
@@ -26,13 +26,13 @@ HEADER_BYTES = 512  # The library's first read of an object.
 RECENT_READ_COUNT = 256
 
 
-class Link(NamedTuple):
+class GroupLink(NamedTuple):
     name: str
     address: int  # Of the member's header.
     node_offset: int  # Of the node of the group's index that holds the link.
 
 
-class Member(NamedTuple):
+class GroupMember(NamedTuple):
     metadata: list[Extent]
     datasets: dict[bytes, list[Extent]]  # By the name within the member.
 
@@ -44,14 +44,16 @@ def split_numbers(name: str) -> list[str | int]:
 class MemberTable:
     """Its cells are the members in order of their names. The read of a header identifies a member."""
 
-    def __init__(self, source: Source, file: SourceFile, path: str, group: Any, links: list[Link]) -> None:
+    def __init__(
+        self, source: Source, file: SourceFileObject, path: str, group: Any, links: list[GroupLink]
+    ) -> None:
         self._source = source
         self._file = file
         self._group = group
         self._links = sorted(links, key=lambda link: split_numbers(link.name))
         self._addresses = sorted(link.address for link in links)
         self._ranks = {link.address: rank for rank, link in enumerate(self._links)}  # By offset.
-        self._members: dict[int, Member] = {}  # By rank.
+        self._members: dict[int, GroupMember] = {}  # By rank.
         self._recent_ranks: deque[int] = deque(maxlen=MODEL_COUNT + 1)
         self._recent_reads: deque[Read] = deque(maxlen=RECENT_READ_COUNT)
         names = tuple(link.name for link in self._links)
@@ -88,7 +90,7 @@ class MemberTable:
             following = self._addresses[bisect_right(self._addresses, link.address) :][:1]
             offsets += [link.node_offset, link.address, *following]
         blocks = list(dict.fromkeys(offset // BLOCK_BYTES for offset in offsets))
-        self._members |= dict.fromkeys(ranks, Member([], {}))
+        self._members |= dict.fromkeys(ranks, GroupMember([], {}))
         file.is_restricted = True
         try:
             for _ in range(MAX_ROUND_COUNT):
@@ -136,7 +138,9 @@ class MemberTable:
             for _, offset, length in [header, *self._members[rank].metadata, *metadata]
             for position in (offset, offset + length - 1)
         )
-        self._members[rank] = Member([(path, block * BLOCK_BYTES, BLOCK_BYTES) for block in blocks], datasets)
+        self._members[rank] = GroupMember(
+            [(path, block * BLOCK_BYTES, BLOCK_BYTES) for block in blocks], datasets
+        )
         return self._file.refused_block
 
 

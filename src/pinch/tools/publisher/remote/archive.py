@@ -29,7 +29,7 @@ ZIP_DOS_SYSTEM = 0
 ZIP_UNIX_SYSTEM = 3
 
 
-class Member(NamedTuple):
+class ArchiveMember(NamedTuple):
     header: tarfile.TarInfo | zipfile.ZipInfo  # A hard link has its target's.
     is_directory: bool
     size: int
@@ -50,14 +50,16 @@ class TarArchive:
         names = (name for name, signature in COMPRESSION_SIGNATURES.items() if re.match(signature, header))
         self._file = compr[next(names, infer_compression(url))](file, mode="rb")
         self._archive = tarfile.TarFile(fileobj=self._file)
-        self.members: dict[bytes, Member] = {}  # As in an extraction, a later one replaces an earlier one.
+        self.members: dict[
+            bytes, ArchiveMember
+        ] = {}  # As in an extraction, a later one replaces an earlier one.
         for item in self._archive:
             target = self.members.get(normalize_member_name(item.linkname)) if item.islnk() else None
             problem = "" if item.isreg() or item.isdir() else LINK_PROBLEM
-            member = target or Member(item, item.isdir(), item.size, item.mtime, problem)
+            member = target or ArchiveMember(item, item.isdir(), item.size, item.mtime, problem)
             self.members[normalize_member_name(item.name)] = member
 
-    def open_member(self, member: Member) -> IO[bytes]:
+    def open_member(self, member: ArchiveMember) -> IO[bytes]:
         assert isinstance(member.header, tarfile.TarInfo)
         file = self._archive.extractfile(member.header)
         assert file is not None
@@ -89,7 +91,7 @@ class TarArchive:
 class ZipArchive:
     def __init__(self, file: IO[bytes]) -> None:
         self._archive = zipfile.ZipFile(file)
-        self.members: dict[bytes, Member] = {}
+        self.members: dict[bytes, ArchiveMember] = {}
         for item in self._archive.infolist():
             name, problem = _decode_zip_name(item), ""
             if stat.S_ISLNK(item.external_attr >> 16):
@@ -98,10 +100,10 @@ class ZipArchive:
                 problem = "it is encrypted: extract the archive, and publish that directory"
             # A zip file has no time zone.
             mtime = calendar.timegm(item.date_time) if 1 <= item.date_time[1] <= 12 else 0
-            member = Member(item, name.endswith("/"), item.file_size, mtime, problem)
+            member = ArchiveMember(item, name.endswith("/"), item.file_size, mtime, problem)
             self.members[normalize_member_name(name)] = member
 
-    def open_member(self, member: Member) -> IO[bytes]:
+    def open_member(self, member: ArchiveMember) -> IO[bytes]:
         assert isinstance(member.header, zipfile.ZipInfo)
         return self._archive.open(member.header)
 

@@ -21,7 +21,7 @@ from fsspec.core import split_protocol, url_to_fs
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
 from pinch.tools.publisher.placeholders import SUBMODULE_PATH_PATTERN
-from pinch.tools.publisher.remote.archive import Member, TarArchive, ZipArchive, normalize_member_name
+from pinch.tools.publisher.remote.archive import ArchiveMember, TarArchive, ZipArchive, normalize_member_name
 from pinch.tools.publisher.remote.files import ListedPath, RemoteFiles, create_remote_file
 from pinch.tools.publisher.remote.http_files import HttpFileReader, HttpFiles
 from pinch.tools.publisher.remote.timeouts import create_timeout_options
@@ -111,7 +111,7 @@ class ArchiveFiles(RemoteFiles):
     def iterate_listing(self, is_skipped: Callable[[bytes], bool]) -> Iterator[ListedPath]:
         return (_describe_member(path, member) for path, member in self._iterate_members())
 
-    def _iterate_members(self) -> Iterator[tuple[bytes, Member]]:
+    def _iterate_members(self) -> Iterator[tuple[bytes, ArchiveMember]]:
         archive, root = self._call(b"", lambda: self._location)
         prefix = os.path.join(root, b"")
         for name, member in archive.members.items():
@@ -142,7 +142,7 @@ class ArchiveFiles(RemoteFiles):
                 paths += [os.path.relpath(name, b"/" + root) for name in names]
         return paths
 
-    def _get_member(self, path: bytes) -> Member:
+    def _get_member(self, path: bytes) -> ArchiveMember:
         archive, root = self._location
         if member := archive.members.get(root if self.file_name else join_path(root, path)):
             return member
@@ -157,7 +157,7 @@ class ArchiveFiles(RemoteFiles):
     def _request_range(self, piece: Piece) -> bytes:
         return self._read_member(self._get_member(piece.file.path), piece.chunk_index, piece.size)
 
-    def _read_member(self, member: Member, chunk_index: int, size: int) -> bytes:
+    def _read_member(self, member: ArchiveMember, chunk_index: int, size: int) -> bytes:
         archive, offset = self._location[0], chunk_index * CHUNK_BYTES
         with archive.open_member(member) as file:
             if isinstance(archive, ZipArchive) and offset + size == member.size:
@@ -168,7 +168,7 @@ class ArchiveFiles(RemoteFiles):
             return file.read(size)
 
 
-def _describe_member(path: bytes, member: Member) -> ListedPath:
+def _describe_member(path: bytes, member: ArchiveMember) -> ListedPath:
     if member.is_directory:
         return ListedPath(path, create_directory(path))
     if member.problem:
