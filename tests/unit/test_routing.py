@@ -51,20 +51,36 @@ def test_new_map_replaces_only_the_dead_cache_and_machines_have_their_own():
     assert CacheTier(b"other").list_storage_caches(CLUSTER_MAP)[1:] != others
 
 
-def test_only_prefetch_bypasses_a_slow_cache_node():
+def test_cache_node_is_bypassed_only_after_it_has_delayed_a_reader():
     router = create_router(0.02)
     router.tier.site_addresses = ["cache:1"]
+    cache, replica = router._get_source("cache:1"), router._get_source(NODES[0].address)
 
-    def uses_cache(now, is_prefetch):
-        return (
-            router.choose_route(CLUSTER_MAP, DIGESTS[0], now, is_prefetch=is_prefetch).source.address
-            == "cache:1"
-        )
+    def list_cached_classes(now):
+        return [
+            name
+            for name in ("prefetch", "demand")
+            if router.choose_route(CLUSTER_MAP, DIGESTS[0], now, is_prefetch=name == "prefetch").source
+            is cache
+        ]
 
-    router.tier.record_response("cache:1", 0.025, 100)
-    assert uses_cache(100, True)
-    router.tier.record_response("cache:1", 0.2, 100)
-    assert (uses_cache(100, True), uses_cache(100, False), uses_cache(110, True)) == (False, True, True)
+    cache.queued_blocks = 192
+    router.record_site_response(cache, 0.025, True, 100, 100)
+    router.record_site_response(cache, 0.2, False, 100, 100)
+    assert list_cached_classes(100) == ["prefetch", "demand"]
+    for _ in range(5):  # One burst halves the limit once.
+        router.record_site_response(cache, 0.2, True, 30, 100)
+    assert list_cached_classes(100) == ["demand"]
+    for _ in range(20):
+        router.record_site_response(cache, 0.2, False, 30, 101)
+    assert list_cached_classes(101) == ["prefetch", "demand"]
+    cache.queued_blocks = 0
+    router.record_site_response(cache, 0.2, True, 90, 110)
+    assert (list_cached_classes(110), list_cached_classes(120)) == ([], ["prefetch", "demand"])
+    for _ in range(20):  # The worker's own link is the bottleneck.
+        router.record_site_response(replica, 0.2, False, 0, 120)
+    router.record_site_response(cache, 0.2, True, 90, 120)
+    assert list_cached_classes(120) == ["prefetch", "demand"]
 
 
 def test_machines_share_proxies_that_connect_to_every_node_that_they_are_asked_for():

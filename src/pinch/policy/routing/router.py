@@ -7,6 +7,7 @@ from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from pinch.model.chunk_request import MAX_LOAD_PERCENT, MAX_PEER_REQUEST_BLOCKS
 from pinch.model.placement import ClusterMap, StorageNode
+from pinch.policy.routing.cache_bypass import CacheBypass
 from pinch.policy.routing.speeds import MIN_SLOWDOWN, NodeSpeeds
 from pinch.policy.routing.tier import CacheTier
 
@@ -47,6 +48,7 @@ class Router(Generic[S]):
     def __init__(self, tier: CacheTier, get_source: Callable[[str], S], seed: int | None = None) -> None:
         self.tier = tier
         self.speeds = NodeSpeeds()
+        self.cache_bypass = CacheBypass()
         self._get_source = get_source
         self._random = random.Random(seed)
         self._load = 0.0
@@ -64,6 +66,17 @@ class Router(Generic[S]):
     def record_response(self, source: S, queued_blocks: int, elapsed_seconds: float, now: float) -> None:
         round_trip_seconds = self.tier.round_trip_seconds
         self.speeds.record_response(source.address, queued_blocks, elapsed_seconds, round_trip_seconds, now)
+
+    def record_site_response(
+        self, source: S, elapsed_seconds: float, is_awaited: bool, load_percent: int, now: float
+    ) -> None:
+        """Record a response for a run whose site has cache nodes, from one of them or from elsewhere."""
+        if source.address not in self.tier.site_addresses:
+            self.cache_bypass.record_direct_response(elapsed_seconds)
+        elif is_awaited and self.cache_bypass.is_slow(elapsed_seconds, self.tier.round_trip_seconds):
+            self.cache_bypass.record_slow_response(source.address, elapsed_seconds, load_percent, now)
+        else:
+            self.cache_bypass.record_timely_response(source.address)
 
     def get_early_hedge_delay(self, route: Route[S], block_count: int) -> float:
         """A request to a suspect replica is hedged once a normal one would have answered. Else infinity."""
@@ -126,7 +139,7 @@ class Router(Generic[S]):
         self, digest: bytes, now: float, is_prefetch: bool, excluded: Container[S]
     ) -> S | None:
         caches = list(map(self._get_source, self.tier.choose_site_caches(digest)))
-        if is_prefetch and self.tier.is_congested(caches[0].address, caches[0].queued_blocks, now):
+        if self.cache_bypass.is_bypassed(caches[0].address, caches[0].queued_blocks, is_prefetch, now):
             return None
         return next((cache for cache in caches if not (cache in excluded or cache.is_avoided(now))), None)
 

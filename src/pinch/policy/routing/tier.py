@@ -21,11 +21,6 @@ MAX_CONNECTION_CREDIT = 8
 BLOCKS_PER_DIRECT_CONNECTION = 32
 # A far run opens its connections in the background, once it has shown that it is long enough to reuse them.
 FORWARDED_START_BLOCKS = 2048
-# Prefetch bypasses a cache node whose response took longer than a fill, so that demand reads find no queue.
-SLOW_RESPONSE_ROUND_TRIPS = 2
-BYPASS_RESPONSE_TIMES = 16
-MAX_BYPASS_SECONDS = 5
-MAX_QUEUED_CACHE_BLOCKS = 64
 
 
 class CacheTier:
@@ -40,7 +35,6 @@ class CacheTier:
         self._addresses: list[str] = []
         self._partition_indexes: dict[StorageNode, int] = {}
         self._epoch = -1
-        self._bypass_deadlines: dict[str, float] = {}
 
     def list_storage_caches(self, cluster_map: ClusterMap) -> list[str]:
         if cluster_map.epoch > self._epoch:
@@ -66,17 +60,6 @@ class CacheTier:
 
     def choose_site_caches(self, digest: bytes) -> list[str]:
         return rank_addresses(self.site_addresses, digest)[:CACHES_PER_CHUNK]
-
-    def record_response(self, address: str, elapsed_seconds: float, now: float) -> None:
-        if elapsed_seconds > SLOW_RESPONSE_ROUND_TRIPS * max(
-            self.round_trip_seconds, NEAR_ROUND_TRIP_SECONDS
-        ):
-            self._bypass_deadlines[address] = now + min(
-                BYPASS_RESPONSE_TIMES * elapsed_seconds, MAX_BYPASS_SECONDS
-            )
-
-    def is_congested(self, address: str, queued_blocks: float, now: float) -> bool:
-        return queued_blocks >= MAX_QUEUED_CACHE_BLOCKS or now < self._bypass_deadlines.get(address, 0)
 
     def choose_storage_caches(self, cluster_map: ClusterMap, replica: StorageNode) -> list[str]:
         addresses = self.list_storage_caches(cluster_map)

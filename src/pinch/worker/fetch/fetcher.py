@@ -209,6 +209,11 @@ class Fetcher:
             if not transfer.request_count:
                 self._continue_transfer(transfer)
             return
+        if self.tier.site_addresses and outcome.error is None:
+            now, is_awaited = time.monotonic(), transfer.is_demand or transfer.is_awaited
+            self.router.record_site_response(
+                source, now - attempt.start_time, is_awaited, outcome.load_percent, now
+            )
         self._complete_blocks(transfer, outcome.verified_stop, outcome.block_table)
         if outcome.error is not None:
             transfer.failed_sources.add(source)
@@ -297,7 +302,6 @@ class Fetcher:
             self.connector.record_forwarding(attempt.transfer, attempt.route.replica_index or 0, now)
         if outcome.error is None:
             attempt.route.source.failure_count = 0
-            self.tier.record_response(attempt.route.source.address, now - attempt.start_time, now)
             return
         transfer = attempt.transfer
         transfer.origin.refresh_map()
