@@ -28,7 +28,7 @@ def touch_pages(windows, ranges):
 @pytest.mark.parametrize("length", [20_000, 69_300, 200_000])
 def test_windows_converge_on_the_length_that_the_reader_touches(length):
     fault_ratio, page_ratio = touch_pages(FaultWindows(), create_ranges(length))
-    assert fault_ratio < 1.4
+    assert fault_ratio < 1.15
     assert page_ratio < 1.2
 
 

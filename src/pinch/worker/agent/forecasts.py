@@ -4,10 +4,10 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.memory_monitor import MemoryMonitor
 from pinch.worker.agent.server import Reader
-from pinch.worker.ipc.messages import Forecast
+from pinch.worker.ipc.messages import NO_STREAM, Forecast
 
 MAX_RANGE_COUNT = 256
-TIER_DIVISOR = 6  # A mount gets this part of the memory tier.
+TIER_DIVISOR = 6  # A mount gets this part of the memory tier, or half of that if it pushes nothing.
 MIN_PUSHED_BYTES = 512 << 10
 MAX_PUSHED_BYTES = 16 << 20
 MAX_MOUNT_COUNT = 2
@@ -19,17 +19,20 @@ class Forecasts:
         self._memory = memory
         self._slot_count = slot_count
         self._mount_bytes = min(slot_count // TIER_DIVISOR * BLOCK_BYTES, MAX_PUSHED_BYTES)
-        self._granted_bytes: dict[Reader, int] = {}
+        self._reserved_bytes: dict[Reader, int] = {}
+        self._granted_bytes: dict[Reader, int] = {}  # The reservations whose slots have been freed.
 
     def create_forecast(self, reader: Reader, stream: int) -> Forecast:
-        granted_bytes, cache = self._granted_bytes, self._scheduler.cache
-        if self._mount_bytes < MIN_PUSHED_BYTES or not self._scheduler.is_prefetch_enabled:
+        reserved_bytes, scheduler = self._reserved_bytes, self._scheduler
+        if self._mount_bytes < MIN_PUSHED_BYTES:
             return Forecast([], 0)
-        ranges = self._scheduler.list_next_ranges(stream, MAX_RANGE_COUNT)
-        if ranges and reader not in granted_bytes and len(granted_bytes) < MAX_MOUNT_COUNT:
-            granted_bytes[reader] = 0
-            self._memory.set_pushed_bytes(len(granted_bytes) * self._mount_bytes)
-        free_bytes = (self._slot_count - cache.slot_count - cache.excess_count) * BLOCK_BYTES
-        if reader in granted_bytes and free_bytes >= len(granted_bytes) * self._mount_bytes:
-            granted_bytes[reader] = self._mount_bytes
-        return Forecast(ranges, granted_bytes.get(reader, 0))
+        has_ranges = stream != NO_STREAM and scheduler.is_prefetch_enabled
+        ranges = scheduler.list_next_ranges(stream, MAX_RANGE_COUNT) if has_ranges else []
+        needed_bytes = self._mount_bytes if ranges else self._mount_bytes // 2 * (stream == NO_STREAM)
+        if needed_bytes > reserved_bytes.get(reader, 0) and len({*reserved_bytes, reader}) <= MAX_MOUNT_COUNT:
+            reserved_bytes[reader] = needed_bytes
+            self._memory.set_pushed_bytes(sum(reserved_bytes.values()))
+        free_count = self._slot_count - scheduler.cache.slot_count - scheduler.cache.excess_count
+        if free_count * BLOCK_BYTES >= sum(reserved_bytes.values()):
+            self._granted_bytes.update(reserved_bytes)
+        return Forecast(ranges, self._granted_bytes.get(reader, 0))

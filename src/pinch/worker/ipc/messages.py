@@ -15,6 +15,7 @@ from pinch.model.names import format_size
 from pinch.model.protocol import Version
 from pinch.model.stalls import StallReport
 
+NO_STREAM = 0
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
 # Increase it with any change to these messages, launch.py, the shared memory or the shared agent's requests.
@@ -124,7 +125,7 @@ class PathHint(Message):
 
 
 class GetForecast(Message):
-    stream: int
+    stream: int  # With NO_STREAM, a mount asks only for memory in the page cache.
 
 
 class Forecast(Message):

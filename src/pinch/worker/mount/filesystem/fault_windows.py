@@ -2,7 +2,7 @@
 
 An *extent* is a contiguous range that the reader touches. A fault that starts one reads the estimated length
 of an extent, and a fault next to an earlier window continues its extent. Too long an estimate causes no
-fault, so it shrinks until about one extent in five needs a continuation.
+fault, so it shrinks until some extents need a continuation.
 """
 
 import copy
@@ -27,6 +27,10 @@ CONTINUATION_SHARE = 1 / 4
 # The estimate shrinks at each new extent, and grows when one outlasts it. Both accelerate while they repeat.
 MIN_DECREASE, MIN_INCREASE, MAX_CHANGE = 1 / 256, 5 / 256, 1 / 2
 DECREASE_ACCELERATION, INCREASE_ACCELERATION = 9 / 8, 2
+# A fault costs as much as 50 pages. So a short estimate stays for this many extents, after one has outlasted
+# it by a single window.
+HOLD_COUNT = 24
+MAX_HELD_BYTES = 256 << 10
 
 
 @dataclass(slots=True)
@@ -42,6 +46,7 @@ class FaultWindows:
         self._estimate_bytes: float = INITIAL_ESTIMATE_BYTES
         self._decrease, self._increase = MIN_DECREASE, MAX_CHANGE
         self._has_increased = True  # Since the last new extent.
+        self._hold_count = 0
         self._recent: deque[FaultExtent] = deque(maxlen=MAX_RECENT_COUNT)  # Newest first.
         self._half_ids: set[int] = set()  # Of aligned windows. All copies share it, to bound its memory.
         self._revisit_share = 0.0
@@ -103,12 +108,21 @@ class FaultWindows:
             return max(end - min(length, MAX_BACKWARD_BYTES), 0), end
         if extent.end <= extent.estimated_end <= offset < extent.end + MIN_WINDOW_BYTES:
             self._increase_estimate()
+            self._hold_count = HOLD_COUNT * (self._estimate_bytes <= MAX_HELD_BYTES)
+        else:
+            self._hold_count = 0
         # The skipped pages add no block, and a strided reader returns for them in its next pass.
-        return extent.end, extent.estimated_end if offset < extent.estimated_end else offset + length
+        end = extent.estimated_end if offset < extent.estimated_end else offset + length
+        return extent.end, min(
+            end, (offset | BLOCK_BYTES - 1) + 1
+        ) if end - offset <= MIN_WINDOW_BYTES else end
 
     def _decrease_estimate(self) -> None:
-        self._estimate_bytes = max(self._estimate_bytes * (1 - self._decrease), MIN_WINDOW_BYTES)
-        self._decrease = min(self._decrease * DECREASE_ACCELERATION, MAX_CHANGE)
+        if self._hold_count:
+            self._hold_count -= 1
+        else:
+            self._estimate_bytes = max(self._estimate_bytes * (1 - self._decrease), MIN_WINDOW_BYTES)
+            self._decrease = min(self._decrease * DECREASE_ACCELERATION, MAX_CHANGE)
         if not self._has_increased:
             self._increase = MIN_INCREASE
         self._has_increased = False

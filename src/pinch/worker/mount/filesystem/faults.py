@@ -4,12 +4,9 @@ A fault requests one page. The server records the fault's window as one access, 
 the window's other pages, which are then answered without a record.
 """
 
-import contextlib
 import mmap
 import threading
 
-from pinch.common.errors import ReadaheadDeclinedError
-from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.filesystem.fault_windows import FaultWindows
@@ -17,7 +14,7 @@ from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.push_window import FileRange
 from pinch.worker.mount.filesystem.pushes import Pushes
 from pinch.worker.mount.filesystem.readahead import Readahead
-from pinch.worker.mount.filesystem.speculation import is_near_limit, read_ahead
+from pinch.worker.mount.filesystem.speculation import record_window
 from pinch.worker.mount.filesystem.writes import WriteOperations
 
 MAX_MAPPED_FILE_COUNT = 256
@@ -58,7 +55,7 @@ class PageFaults:
             return False
         if is_new:
             if file:
-                start, end = self._record_window(file, offset, start, end, thread_id)
+                start, end = record_window(self._reader, file, offset, start, end, thread_id)
             with self._windows_lock:
                 windows.confirm_window(extent, start, end)
             self.pushes.add_window(FileRange(node_id, start, end), offset, thread_id)
@@ -85,25 +82,3 @@ class PageFaults:
                 return None, offset, stop
         ends = [piece_start + length for piece_start, length, is_inherited in pieces if is_inherited]
         return node.source, start, max(ends, default=start)
-
-    def _record_window(
-        self, file: File, offset: int, start: int, end: int, thread_id: int
-    ) -> tuple[int, int]:
-        """Return the part of a window that is cached, after fetching it if the fault's own page is not."""
-        reader, block_start = self._reader, offset - offset % BLOCK_BYTES
-        if is_near_limit(reader):
-            start, end = max(start, block_start), min(end, block_start + BLOCK_BYTES)
-        first, cached_end = start, start + reader.count_cached_bytes(file.ordinal, start, end - start)
-        if cached_end <= offset and start < block_start:
-            first = block_start
-            cached_end = first + reader.count_cached_bytes(file.ordinal, first, end - first)
-        if cached_end > offset:
-            reader.record_read(file, first, cached_end - first, thread_id)
-            return first, cached_end
-        # The fault has to wait anyway. It must not wait for another chunk too.
-        chunk_start = offset - offset % CHUNK_BYTES
-        start, end = max(start, chunk_start), min(end, chunk_start + CHUNK_BYTES)
-        with contextlib.suppress(ReadaheadDeclinedError):
-            read_ahead(reader, file, start, end - start, thread_id)
-            return start, end
-        return offset, offset

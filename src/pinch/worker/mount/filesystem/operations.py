@@ -21,6 +21,7 @@ from pinch.worker.mount.filesystem.reads import ReadOperation
 from pinch.worker.mount.filesystem.writes import (
     CACHED_FLAGS,
     COUNTED_HANDLE,
+    SCANNING_HANDLE,
     WRITABLE_HANDLE,
     WriteOperations,
 )
@@ -40,6 +41,7 @@ class Operations:
         files: FileTable,
         threads: LeaderPool,
         readahead: Readahead,
+        descriptor: int,
         negotiated_flags: int,
     ) -> None:
         self._reader = reader
@@ -48,12 +50,14 @@ class Operations:
         self._nodes = writes.overlay.nodes
         uses_direct_io = bool(negotiated_flags & kernel.FUSE_DIRECT_IO_ALLOW_MMAP)
         self._open_flags = CACHED_FLAGS | uses_direct_io * kernel.FOPEN_DIRECT_IO
-        self._reads = ReadOperation(reader, writes, files, threads, readahead)
+        self._reads = ReadOperation(reader, writes, files, threads, readahead, descriptor)
         self._reads.handles_page_faults = uses_direct_io
         # A sandbox's kernel without readahead may send a process's own read as if it were the page cache's.
         self._reads.may_decline_readahead = bool(negotiated_flags & kernel.FUSE_ASYNC_READ)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
         self.pushes = self._reads.pushes
+        self._scans = self._reads.scans
+        self._server_thread_ids = threads.thread_ids
         self._files = files
         listings = Listings(reader, self._nodes, files, self._check_run)
         self.table: dict[int, Operation] = {
@@ -110,16 +114,30 @@ class Operations:
         return self._files.get_file(node_id).entry.content
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        self._check_run()
-        is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
+        self._scans.add_handle(node_id)
+        try:
+            self._check_run()
+            is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
+            return kernel.OPEN_OUT.pack(*self._choose_handle(node_id, is_writable, thread_id))
+        except BaseException:
+            self._scans.remove_handle(node_id)
+            raise
+
+    def _choose_handle(self, node_id: int, is_writable: bool, thread_id: int) -> tuple[int, int]:
+        """Return the handle and its flags."""
         if node_id not in self._nodes and not is_writable:
+            if not self._reads.handles_page_faults or thread_id in self._server_thread_ids:
+                return 0, self._open_flags
             # Each `mmap` of a handle with direct I/O drops all of the file's pages.
-            is_pushed = any(pages.node_id == node_id for pages in self.pushes.get_batch(thread_id))
-            return kernel.OPEN_OUT.pack(0, CACHED_FLAGS if is_pushed else self._open_flags)
+            if any(pages.node_id == node_id for pages in self.pushes.get_batch(thread_id)):
+                return 0, CACHED_FLAGS
+            if self._scans.start_scan(node_id, thread_id):
+                return SCANNING_HANDLE, CACHED_FLAGS
+            return 0, self._open_flags
         self._writes.open_file(node_id, is_writable)
         # A direct write bypasses the pages of a shared mapping, whose writeback would then overwrite it.
         flags = CACHED_FLAGS if is_writable or node_id >= FIRST_CREATED_NODE_ID else self._open_flags
-        return kernel.OPEN_OUT.pack(WRITABLE_HANDLE if is_writable else COUNTED_HANDLE, flags)
+        return WRITABLE_HANDLE if is_writable else COUNTED_HANDLE, flags
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         version = self._reader.version
@@ -137,7 +155,10 @@ class Operations:
         )
 
     def _release(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        if handle := kernel.HANDLE.unpack_from(arguments)[0]:
+        if (handle := kernel.HANDLE.unpack_from(arguments)[0]) == SCANNING_HANDLE:
+            self._scans.end_scan(node_id)
+        self._scans.remove_handle(node_id)
+        if handle in (COUNTED_HANDLE, WRITABLE_HANDLE):
             self._writes.release_file(node_id, handle == WRITABLE_HANDLE)
         return b""
 

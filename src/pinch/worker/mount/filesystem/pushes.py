@@ -15,7 +15,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.access_log import INFERRED_FLAG
 from pinch.worker.ipc.channel import Channel
-from pinch.worker.ipc.messages import Forecast, GetForecast
+from pinch.worker.ipc.messages import NO_STREAM, Forecast, GetForecast
 from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.push_window import MAX_BATCH_COUNT, FileRange, PushWindow
 from pinch.worker.mount.filesystem.readahead import Readahead
@@ -54,7 +54,8 @@ class Pushes:
         self._max_thread_count = count_usable_cpus() // CPUS_PER_THREAD
         self._resume_time = 0.0
         self._padding_bytes = 0  # The first and the last block of a pushed range may never be touched.
-        self._max_pushed_bytes = 0
+        self._granted_bytes = 0  # What the budget leaves for this mount's pages.
+        self._reserved_bytes = 0  # The part of that which is not for pushes.
         self._client: AgentClient | None = None  # That of `_channel`.
         self._channel: Channel | None = None
         self._requested_thread_ids: set[int] = set()
@@ -82,6 +83,24 @@ class Pushes:
             if thread := self._threads.get(thread_id):
                 thread.window.reset_confidence()
 
+    def reserve_bytes(self, byte_count: int) -> bool:
+        """Take memory for other pages than pushed ones. If too little is granted, ask for the next call."""
+        with self._lock:
+            try:
+                self._receive_forecasts()
+                if not self._granted_bytes or self._client is not self._reader.client:
+                    self._request_forecast(NO_STREAM)
+            except (OSError, OperationError, PinchError):
+                self._forget_channel()
+            pushed_bytes = sum(thread.window.batch_bytes for thread in self._threads.values())
+            has_room = self._reserved_bytes + pushed_bytes + byte_count <= self._granted_bytes
+            self._reserved_bytes += byte_count * has_room
+            return has_room
+
+    def release_bytes(self, byte_count: int) -> None:
+        with self._lock:
+            self._reserved_bytes -= byte_count
+
     def push_next(self) -> None:
         """Queue at most one range for the kernel. The threads take turns."""
         with self._lock:
@@ -95,9 +114,13 @@ class Pushes:
                     self.due_threads[thread_id] = thread
                 else:
                     self._end_batch(thread_id, thread)
-            except (OSError, OperationError, PinchError):  # The next read reports a lost agent.
-                self._channel = None
-                self._requested_thread_ids.clear()
+            except (OSError, OperationError, PinchError):
+                self._forget_channel()
+
+    def _forget_channel(self) -> None:
+        """The next read reports a lost agent."""
+        self._channel = None
+        self._requested_thread_ids.clear()
 
     def _add_thread(self, thread_id: int, now: float) -> FaultingThread | None:
         threads = self._threads
@@ -117,8 +140,9 @@ class Pushes:
         if not (window.forecast[0].is_continuation or may_count_padding(self._reader, self._padding_bytes)):
             return False
         sizes = [other.window.batch_bytes for other in self._threads.values() if other.window is not window]
-        share_bytes = self._max_pushed_bytes // (1 + len(sizes) - sizes.count(0))
-        item = window.take_next_range(min(share_bytes, self._max_pushed_bytes - sum(sizes)), self._is_cached)
+        max_bytes = self._granted_bytes - self._reserved_bytes
+        share_bytes = max_bytes // (1 + len(sizes) - sizes.count(0))
+        item = window.take_next_range(min(share_bytes, max_bytes - sum(sizes)), self._is_cached)
         if item is None:
             return False
         self._padding_bytes += 0 if item.is_continuation else 2 * BLOCK_BYTES
@@ -150,12 +174,12 @@ class Pushes:
 
     def _request_forecast(self, thread_id: int) -> None:
         if self._client is not self._reader.client:  # `pinch mount` may replace its agent.
-            self._client, self._channel, self._max_pushed_bytes = self._reader.client, None, 0
+            self._client, self._channel, self._granted_bytes = self._reader.client, None, 0
             self._requested_thread_ids.clear()
             channel = Channel(self._client.address)
             channel.close_descriptors()
             self._channel = None if channel.greeting.is_transient else channel
-        if self._channel:
+        if self._channel and thread_id not in self._requested_thread_ids:
             self._channel.send(GetForecast(thread_id), thread_id)
             self._requested_thread_ids.add(thread_id)
 
@@ -163,8 +187,10 @@ class Pushes:
         while self._requested_thread_ids and self._channel and (packet := self._channel.poll_reply()):
             thread_id, forecast = packet
             self._requested_thread_ids.discard(thread_id)
-            if isinstance(forecast, Forecast) and (thread := self._threads.get(thread_id)):
-                self._max_pushed_bytes, base = forecast.max_pushed_bytes, self._reader.file_id_base - 1
+            if not isinstance(forecast, Forecast):
+                continue
+            self._granted_bytes, base = forecast.max_pushed_bytes, self._reader.file_id_base - 1
+            if thread := self._threads.get(thread_id):
                 thread.window.set_forecast(
                     [
                         FileRange(file_id - base, offset, offset + length)

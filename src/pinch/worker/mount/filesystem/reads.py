@@ -13,8 +13,9 @@ from pinch.worker.mount.filesystem.faults import PageFaults
 from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.replies import ReplyBuffer
+from pinch.worker.mount.filesystem.scans import Scans
 from pinch.worker.mount.filesystem.speculation import read_kernel_readahead
-from pinch.worker.mount.filesystem.writes import WriteOperations
+from pinch.worker.mount.filesystem.writes import SCANNING_HANDLE, WriteOperations
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.kernel import OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
@@ -33,6 +34,7 @@ class ReadOperation:
         files: FileTable,
         threads: LeaderPool,
         readahead: Readahead,
+        descriptor: int,
     ) -> None:
         self.handles_page_faults = False  # The kernel's own readahead is off.
         self.may_decline_readahead = False
@@ -43,17 +45,19 @@ class ReadOperation:
         self._threads = threads
         self._faults = PageFaults(reader, writes, files, readahead)
         self.pushes = self._faults.pushes
+        self.scans = Scans(reader, writes, files, threads, readahead, self.pushes, descriptor)
         self._read_kernel_readahead = functools.partial(read_kernel_readahead, reader)
         self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)
 
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
-        _, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
+        handle, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
         if not flags & kernel.FUSE_READ_LOCKOWNER:
-            return self._read_pages(node_id, offset, size, thread_id)
+            return self._read_pages(node_id, handle, offset, size, thread_id)
         if node_id in self._nodes:
             return self._read_range(node_id, offset, size, thread_id, self._reader.read)
         file = self._get_file(node_id)
+        self.scans.record_direct_read(node_id, offset, size)
         # Nothing else here waits, so a leader is the buffer's only user until its reply.
         if size >= MIN_LARGE_READ_BYTES and self._threads.state.is_leader:
             reply = self.reply_buffer.read_if_cached(file, offset, size, thread_id)
@@ -61,7 +65,9 @@ class ReadOperation:
                 return reply
         return self._reader.read(file, offset, size, thread_id)
 
-    def _read_pages(self, node_id: int, offset: int, size: int, thread_id: int) -> bytes | memoryview:
+    def _read_pages(
+        self, node_id: int, handle: int, offset: int, size: int, thread_id: int
+    ) -> bytes | memoryview:
         """Answer a request of the page cache."""
         if thread_id in self._threads.thread_ids:
             return self._read_ahead(node_id, offset, size, thread_id, self._read_window_piece)
@@ -69,6 +75,9 @@ class ReadOperation:
         if size > mmap.PAGESIZE:  # The kernel requests a page that a process waits for by itself.
             if self.may_decline_readahead:
                 return self._read_ahead(node_id, offset, size, thread_id, self._read_kernel_readahead)
+        elif handle == SCANNING_HANDLE and node_id not in self._nodes:
+            if self.scans.start_window(node_id, offset, thread_id):
+                read = self._read_recorded_page
         elif self.handles_page_faults and self._faults.start_window(node_id, offset, thread_id):
             read = self._read_recorded_page
         return self._read_range(node_id, offset, size, thread_id, read)

@@ -20,6 +20,7 @@ from pinch.worker.mount.overlay.tree import Overlay
 # A handle with this number counts in its node's `open_count`.
 COUNTED_HANDLE = 1
 WRITABLE_HANDLE = 2  # It also counts in `writer_counts`.
+SCANNING_HANDLE = 3  # It counts in neither.
 # New files use the page cache, since their reads need no trace.
 CACHED_FLAGS = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
 

@@ -1,6 +1,7 @@
 """The FUSE wire format, from the kernel's include/uapi/linux/fuse.h."""
 
 import errno
+import mmap
 import os
 import struct
 from collections.abc import Callable
@@ -38,8 +39,10 @@ SETATTR_IN = struct.Struct("<I12xQ16xq12xI4xI4xII")
 BATCH_FORGET_IN_BYTES = 8
 FORGET_ONE = struct.Struct("<Q8x")  # node ID
 NOTIFY_INVALIDATE_INODE = 2
+NOTIFY_STORE = 4
 NOTIFY_RESEND = 7
 INVALIDATE_INODE_OUT = struct.Struct("<Qqq")  # node ID, offset, length
+STORE_OUT = struct.Struct("<QQI4x")  # node ID, offset, length; the data follows
 DIRECTORY_ENTRY = struct.Struct("<QQII")  # inode, next offset, name length, type; the padded name follows
 # blocks, free, available, files, free files, block size, name length, fragment size
 STATFS_OUT = struct.Struct("<QQQQQIII28x")
@@ -75,6 +78,19 @@ Operation = Callable[[int, memoryview, int], bytes | memoryview]  # node ID, arg
 
 def pack_notification(code: int, arguments: bytes) -> bytes:
     return OUT_HEADER.pack(OUT_HEADER.size + len(arguments), code, 0) + arguments
+
+
+def pack_invalidation(node_id: int) -> bytes:
+    """The kernel writes back the file's dirty pages, and drops all of its pages."""
+    return pack_notification(NOTIFY_INVALIDATE_INODE, INVALIDATE_INODE_OUT.pack(node_id, 0, 0))
+
+
+def pack_store(node_id: int, content: bytes) -> bytes:
+    return pack_notification(NOTIFY_STORE, STORE_OUT.pack(node_id, 0, len(content)) + content)
+
+
+def round_up_to_page(length: int) -> int:
+    return -(-length & -mmap.PAGESIZE)
 
 
 class OperationError(Exception):

@@ -1,0 +1,112 @@
+"""Files that are scanned in small reads use the page cache. It and the pushed pages stay in the budget."""
+
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from benchmarks.cache_sampler import sample_cache_bytes
+from tests.support.page_cache import sample_unmapped_bytes
+from tests.support.runs import Analysis, write_script
+from tests.support.trees import create_random_bytes, write_tree
+
+MIB = 1 << 20
+BUDGET_BYTES = 48 * MIB
+FILES = {f"long/{index:02}.gz": create_random_bytes(6 * MIB + 1001 * index, index) for index in range(14)}
+FILES |= {f"short/{index:03}.txt": create_random_bytes(70_000 + 2003 * index, index) for index in range(150)}
+SCAN_FILES = """
+    import glob, mmap, os, random, sys, zlib
+    from concurrent.futures import ThreadPoolExecutor
+    root, variant = sys.argv[1:]
+    def scan_file(path):
+        generator, checksum = random.Random(os.path.basename(path)), 0
+        descriptor = os.open(path, os.O_RDONLY)
+        size = os.fstat(descriptor).st_size
+        is_varied = generator.random() < 0.4
+        for index, offset in enumerate(range(0, size + 8000, 8000)):
+            checksum = zlib.crc32(os.pread(descriptor, 8000, offset), checksum)
+            if is_varied and index == 3:
+                if variant == "write":
+                    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as view:
+                        view[40_000:40_005] = b"dirty"
+                        os.pwrite(file.fileno(), b"written", size - 100)
+                        with open(path, "rb") as other_file:
+                            checksum = zlib.crc32(other_file.read(50_000), checksum)
+                elif variant == "truncate":
+                    os.truncate(path, size // 2)
+                elif variant == "map":
+                    with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as view:
+                        checksum = zlib.crc32(view[::-30_000], checksum)
+                elif variant == "seek":
+                    for position in generator.sample(range(size), 20):
+                        checksum = zlib.crc32(os.pread(descriptor, 70_000, position), checksum)
+        os.close(descriptor)
+        return checksum
+    paths = sorted(glob.glob(root + "/*/*"))
+    with ThreadPoolExecutor(8 if variant == "threads" else 1) as pool:
+        print(list(pool.map(scan_file, [path for path in paths for _ in range(1 + (variant == "threads"))])))
+"""
+# Each prints an empty line and waits for one, at points where its cache is measured.
+PAUSE_IN_SCANS = """
+    import glob, os, sys
+    paths = sorted(glob.glob(sys.argv[1] + "/*/*"))
+    for start in range(0, len(paths), 4):
+        files = [open(path, "rb", buffering=0) for path in paths[start : start + 4]]
+        for index in range(1 << 30):
+            if not any([file.read(8192) for file in files]):
+                break
+            if index % 200 == 2:
+                print(flush=True)
+                input()
+    files = [open(path, "r+b") for path in paths]  # These handles show what the closed ones have left.
+    print(flush=True)
+    input()
+"""
+PAUSE_IN_MAPPING = """
+    import mmap, random, sys, time, zlib
+    files = [open(f"{sys.argv[1]}/long/{index:02}.gz") for index in range(14)]
+    views = [mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) for file in files]
+    windows = [(view, offset) for view in views for offset in range(5000, 5 << 20, 1 << 18)]
+    for index, (view, offset) in enumerate(random.Random(1).sample(windows, len(windows))):
+        zlib.crc32(view[offset : offset + 200_000])
+        time.sleep(0.003)
+        if index % 8 == 0:
+            print(flush=True)
+            input()
+"""
+
+
+@pytest.mark.parametrize("variant", ["plain", "write", "truncate", "map", "seek", "threads"])
+def test_scans_read_the_right_bytes(cluster, tmp_path, variant):
+    label = cluster.publish_files(FILES).label
+    options = ["--cache-budget", "256MiB", "--max-fetch", "100%", "--output-directory", tmp_path / "output"]
+    outcome = Analysis(cluster, label, SCAN_FILES, tmp_path, options, ["{data}", variant]).finish()
+    source = write_tree(tmp_path / "source", FILES)
+    command = [sys.executable, write_script(tmp_path, SCAN_FILES), source, variant]
+    assert outcome.stdout == subprocess.check_output(command, text=True)
+    if variant == "plain":
+        total_bytes = sum(map(len, FILES.values()))
+        assert outcome.report["distinct_bytes_read"] >= total_bytes
+        assert outcome.report["read_count"] < total_bytes / 8000 / 2
+
+
+def sample_run(cluster, label, code, directory):
+    """Return the bytes in the cache's tiers and those in the page cache, at each pause."""
+    options = ["--cache-budget", BUDGET_BYTES, "--max-fetch", "100%"]
+    analysis, samples = Analysis(cluster, label, code, directory, options, ["{data}"]), []
+    while analysis.process.stdout.readline():
+        process_ids = [child.pid for child in psutil.Process(analysis.process.pid).children(recursive=True)]
+        samples.append((sample_cache_bytes(process_ids), sample_unmapped_bytes(process_ids)))
+        print(file=analysis.process.stdin, flush=True)
+    analysis.finish()
+    return samples
+
+
+@pytest.mark.parametrize("code", [PAUSE_IN_SCANS, PAUSE_IN_MAPPING], ids=["scans", "pushes"])
+def test_page_cache_and_tiers_together_stay_within_the_budget(cluster, tmp_path, code):
+    label = cluster.publish_files(FILES).label
+    samples = [sample for _ in range(2) for sample in sample_run(cluster, label, code, tmp_path)]
+    assert max(map(sum, samples)) <= BUDGET_BYTES
+    assert max(tier_bytes for tier_bytes, _ in samples) > BUDGET_BYTES / 2
+    assert MIB / 4 < max(page_bytes for _, page_bytes in samples) < BUDGET_BYTES / 4
