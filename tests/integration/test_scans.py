@@ -75,6 +75,16 @@ PAUSE_IN_MAPPING = """
             print(flush=True)
             input()
 """
+MAP_AND_CLOSE = """
+    import mmap, sys, zlib
+    for index in range(14):
+        with open(f"{sys.argv[1]}/long/{index:02}.gz") as file:
+            with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as view:
+                zlib.crc32(view)
+    files = [open(f"{sys.argv[1]}/long/{index:02}.gz", "r+b") for index in range(14)]
+    print(flush=True)
+    input()
+"""
 
 
 @pytest.mark.parametrize("variant", ["plain", "write", "truncate", "map", "seek", "threads"])
@@ -110,3 +120,9 @@ def test_page_cache_and_tiers_together_stay_within_the_budget(cluster, tmp_path,
     assert max(map(sum, samples)) <= BUDGET_BYTES
     assert max(tier_bytes for tier_bytes, _ in samples) > BUDGET_BYTES / 2
     assert MIB / 4 < max(page_bytes for _, page_bytes in samples) < BUDGET_BYTES / 4
+
+
+def test_pages_of_closed_mappings_leave_the_page_cache(cluster, tmp_path):
+    """The kernel reports a `close` later, so the last files may still have their pages."""
+    samples = sample_run(cluster, cluster.publish_files(FILES).label, MAP_AND_CLOSE, tmp_path)
+    assert max(page_bytes for _, page_bytes in samples) < 3 * len(FILES["long/13.gz"])

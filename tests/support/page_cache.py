@@ -31,7 +31,7 @@ def sample_unmapped_bytes(process_ids):
     cached_bytes, mapped_bytes = {}, {}
     for process_id in process_ids:
         directory = Path(f"/proc/{process_id}")
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        with contextlib.suppress(OSError):  # It has exited.
             mounts = [line.split() for line in (directory / "mountinfo").read_text().splitlines()]
             mount_ids = {fields[0] for fields in mounts if fields[-3].startswith("fuse")}
             for path in (directory / "fdinfo").iterdir():

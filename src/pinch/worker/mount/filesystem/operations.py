@@ -15,6 +15,7 @@ from pinch.worker.mount.filesystem.attributes import (
     pack_entry,
 )
 from pinch.worker.mount.filesystem.files import FileTable
+from pinch.worker.mount.filesystem.handles import OpenHandles
 from pinch.worker.mount.filesystem.listings import Listings
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.reads import ReadOperation
@@ -50,7 +51,8 @@ class Operations:
         self._nodes = writes.overlay.nodes
         uses_direct_io = bool(negotiated_flags & kernel.FUSE_DIRECT_IO_ALLOW_MMAP)
         self._open_flags = CACHED_FLAGS | uses_direct_io * kernel.FOPEN_DIRECT_IO
-        self._reads = ReadOperation(reader, writes, files, threads, readahead, descriptor)
+        self._handles = OpenHandles(threads, readahead, descriptor)
+        self._reads = ReadOperation(reader, writes, files, threads, readahead, self._handles)
         self._reads.handles_page_faults = uses_direct_io
         # A sandbox's kernel without readahead may send a process's own read as if it were the page cache's.
         self._reads.may_decline_readahead = bool(negotiated_flags & kernel.FUSE_ASYNC_READ)
@@ -114,19 +116,22 @@ class Operations:
         return self._files.get_file(node_id).entry.content
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        self._scans.add_handle(node_id)
+        self._handles.add_handle(node_id)
         try:
             self._check_run()
             is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
             return kernel.OPEN_OUT.pack(*self._choose_handle(node_id, is_writable, thread_id))
         except BaseException:
-            self._scans.remove_handle(node_id)
+            self._handles.remove_handle(node_id)
             raise
 
     def _choose_handle(self, node_id: int, is_writable: bool, thread_id: int) -> tuple[int, int]:
         """Return the handle and its flags."""
         if node_id not in self._nodes and not is_writable:
-            if not self._reads.handles_page_faults or thread_id in self._server_thread_ids:
+            if not self._reads.handles_page_faults:
+                return 0, self._open_flags
+            if thread_id in self._server_thread_ids:  # It is for readahead.
+                self._handles.filled_node_ids.add(node_id)
                 return 0, self._open_flags
             # Each `mmap` of a handle with direct I/O drops all of the file's pages.
             if any(pages.node_id == node_id for pages in self.pushes.get_batch(thread_id)):
@@ -157,7 +162,12 @@ class Operations:
     def _release(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         if (handle := kernel.HANDLE.unpack_from(arguments)[0]) == SCANNING_HANDLE:
             self._scans.end_scan(node_id)
-        self._scans.remove_handle(node_id)
+        # A reader that maps the file again for each range still needs the pushed pages.
+        keeps_pages = node_id in self._handles.filled_node_ids and (
+            node_id in self._nodes or self.pushes.has_batch(node_id)
+        )
+        if not self._handles.remove_handle(node_id, keeps_pages):
+            self._scans.direct_files.pop(node_id, None)
         if handle in (COUNTED_HANDLE, WRITABLE_HANDLE):
             self._writes.release_file(node_id, handle == WRITABLE_HANDLE)
         return b""

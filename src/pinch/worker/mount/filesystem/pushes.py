@@ -65,6 +65,11 @@ class Pushes:
         thread = self._threads.get(thread_id)
         return thread.window.batch if thread else ()
 
+    def has_batch(self, node_id: int) -> bool:
+        """Whether the last range that was pushed for some thread is in this file."""
+        batches = [thread.window.batch[-1:] for thread in list(self._threads.values())]
+        return any(pages.node_id == node_id for batch in batches for pages in batch)
+
     def add_window(self, window: FileRange, offset: int, thread_id: int) -> None:
         if (now := monotonic()) < self._resume_time:
             return

@@ -54,6 +54,10 @@ class Readahead:
         self.queue.appendleft((node_id, start, end, os.POSIX_FADV_WILLNEED))
         self.advise_next()
 
+    def has_handle(self, node_id: int) -> bool:
+        file = self._files.get(node_id)
+        return file is not None and file.descriptor is not None
+
     def advise_next(self) -> bool:
         """Give the kernel the first piece of the queue. Return False if another thread is doing that.
 

@@ -11,6 +11,7 @@ from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.filesystem.faults import PageFaults
 from pinch.worker.mount.filesystem.files import FileTable
+from pinch.worker.mount.filesystem.handles import OpenHandles
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.replies import ReplyBuffer
 from pinch.worker.mount.filesystem.scans import Scans
@@ -34,7 +35,7 @@ class ReadOperation:
         files: FileTable,
         threads: LeaderPool,
         readahead: Readahead,
-        descriptor: int,
+        handles: OpenHandles,
     ) -> None:
         self.handles_page_faults = False  # The kernel's own readahead is off.
         self.may_decline_readahead = False
@@ -45,7 +46,7 @@ class ReadOperation:
         self._threads = threads
         self._faults = PageFaults(reader, writes, files, readahead)
         self.pushes = self._faults.pushes
-        self.scans = Scans(reader, writes, files, threads, readahead, self.pushes, descriptor)
+        self.scans = Scans(reader, writes, files, threads, readahead, self.pushes, handles)
         self._read_kernel_readahead = functools.partial(read_kernel_readahead, reader)
         self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)

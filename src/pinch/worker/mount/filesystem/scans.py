@@ -4,14 +4,13 @@ The kernel fixes direct I/O for a handle at OPEN, so the choice follows the read
 A short file is stored in the page cache at once. A long one has one window there, which moves at each miss.
 """
 
-import contextlib
 import os
-import threading
 from dataclasses import dataclass
 
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.filesystem.files import FileTable
+from pinch.worker.mount.filesystem.handles import OpenHandles
 from pinch.worker.mount.filesystem.pushes import Pushes
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.speculation import is_near_limit, record_window
@@ -106,40 +105,18 @@ class Scans:
         threads: LeaderPool,
         readahead: Readahead,
         pushes: Pushes,
-        descriptor: int,
+        handles: OpenHandles,
     ) -> None:
-        """`descriptor` is that of /dev/fuse."""
         self._reader = reader
         self._writes = writes
         self._files = files
         self._threads = threads
         self._readahead = readahead
         self._pushes = pushes
-        self._descriptor = descriptor
-        self._lock = threading.Lock()
+        self._handles = handles
         self._kinds: dict[tuple[int, bool], FileKind] = {}
-        self._open_counts: dict[int, int] = {}  # By node ID, like the next ones.
-        self._scans: dict[int, Scan] = {}
-        self._direct_files: dict[int, DirectFile] = {}
-        self._filled_node_ids: set[int] = set()  # A scan may have left pages of these.
-
-    def add_handle(self, node_id: int) -> None:
-        """Call this for each OPEN before anything that passes the lead, and `remove_handle` later."""
-        with self._lock:
-            self._open_counts[node_id] = self._open_counts.get(node_id, 0) + 1
-
-    def remove_handle(self, node_id: int) -> None:
-        with self._lock:
-            if self._open_counts.get(node_id, 0) > 1:  # The handle of a CREATE is not counted.
-                self._open_counts[node_id] -= 1
-                return
-            self._open_counts.pop(node_id, None)
-            self._direct_files.pop(node_id, None)
-            is_filled = node_id in self._filled_node_ids
-            self._filled_node_ids.discard(node_id)
-        if is_filled:
-            with contextlib.suppress(OSError):  # The kernel has forgotten the file.
-                os.write(self._descriptor, kernel.pack_invalidation(node_id))
+        self._scans: dict[int, Scan] = {}  # By node ID.
+        self.direct_files: dict[int, DirectFile] = {}  # The open ones, by node ID.
 
     def start_scan(self, node_id: int, thread_id: int) -> bool:
         """Return whether a new, read-only handle of a file of the version should use the page cache."""
@@ -152,17 +129,17 @@ class Scans:
             kind.cached_open_count += 1
             return True
         kind.add_direct_open(size)
-        self._direct_files[node_id] = DirectFile(kind, size)
+        self.direct_files[node_id] = DirectFile(kind, size)
         return False
 
     def end_scan(self, node_id: int) -> None:
         scan = self._scans.pop(node_id)
-        if self._open_counts[node_id] > 1:  # Otherwise `remove_handle` drops the pages.
+        if self._handles.counts[node_id] > 1:  # Otherwise all of its pages are dropped.
             self._drop_windows(node_id, scan)
         self._pushes.release_bytes(scan.reserved_bytes)
 
     def record_direct_read(self, node_id: int, offset: int, length: int) -> None:
-        if file := self._direct_files.get(node_id):
+        if file := self.direct_files.get(node_id):
             kind, end = file.kind, min(offset + length, max(file.size, offset))
             kind.read_count += 1
             kind.read_bytes += end - offset
@@ -199,7 +176,7 @@ class Scans:
         try:
             if is_added := not kind.is_short or self._store_file(file, thread_id):
                 self._scans[node_id] = scan
-                self._filled_node_ids.add(node_id)
+                self._handles.filled_node_ids.add(node_id)
         finally:
             if not is_added:
                 self._pushes.release_bytes(scan.reserved_bytes)
@@ -223,16 +200,14 @@ class Scans:
     def _store_file(self, file: File, thread_id: int) -> bool:
         """Return False if the file is not cached, has another handle or may have been written.
 
-        A store overwrites dirty pages, and waits uninterruptibly for a page whose READ is unanswered.
-        Without another handle there is neither, and only the leader can add one.
+        Without another handle no page is dirty or being read, and only the leader can add a handle.
         """
         node_id, size = file.ordinal + 1, file.entry.size
-        if self._open_counts[node_id] > 1 or (content := self._reader.peek(file, 0, size)) is None:
+        if self._handles.counts[node_id] > 1 or (content := self._reader.peek(file, 0, size)) is None:
             return False
         with self._writes.lock_overlay() as overlay:
             if node_id in overlay.nodes or not self._threads.state.is_leader:
                 return False
             self._reader.record_read(file, 0, size, thread_id)
-            with contextlib.suppress(OSError):  # The pages are then requested.
-                os.write(self._descriptor, kernel.pack_store(node_id, content))
+            self._handles.store_content(node_id, content)
         return True
