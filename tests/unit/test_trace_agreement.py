@@ -60,3 +60,37 @@ def test_follower_of_a_live_trace_tells_later_runs_how_far_it_agrees():
     second.open_segment = create_segment(1)
     follow_live_trace("second", second)
     assert follow_live_trace("third", create_library()) == 2 * HEADER_COUNT
+
+
+def add_trace(library, run_id, command_key, segment, program_key=b"program"):
+    library.add_summaries([TraceSummary(run_id, TraceQuery(command_key, program_key), 1, 1, 0, True)])
+    if segment is not None:
+        library.add_segment(run_id, 0, segment)
+
+
+def test_shared_start_has_the_remaining_reads_that_all_other_commands_agree_on():
+    library = create_library()
+    add_trace(library, "a", b"a", create_segment(0))
+    add_trace(library, "rerun", b"a", create_segment(0))
+    add_trace(library, "other program", b"c", create_segment(1), b"other")
+    assert library.find_shared_start(b"program") is None
+    add_trace(library, "b", b"b", create_segment(1))
+    library.open_segment = create_segment(2).copy_accesses(range(5))
+    segment = library.find_shared_start(b"program")
+    assert list(segment.offsets) == [index * CHUNK_BYTES for index in range(5, HEADER_COUNT)]
+    assert list(segment.find_accesses(FILE.path, 7 * CHUNK_BYTES)) == [2]
+    add_trace(library, "loading", b"d", None)
+    assert library.find_shared_start(b"program") is None
+    library.add_segment("loading", 0, create_segment(3).copy_accesses(range(10)))
+    assert len(library.find_shared_start(b"program")) == 5
+
+
+def test_shared_start_ends_at_a_large_read_and_needs_this_run_to_agree():
+    library, live_segment = create_library(), create_segment(0)
+    live_segment.lengths[12] = CHUNK_BYTES
+    library.add_segment(LIVE_RUN_ID, 0, live_segment)
+    assert library.find_shared_start(b"program") is None
+    library.live_agreed_count = HEADER_COUNT
+    assert len(library.find_shared_start(b"program")) == 12
+    library.open_segment = live_segment.copy_accesses(range(1, 3))
+    assert library.find_shared_start(b"program") is None

@@ -130,6 +130,7 @@ class Admission(msgspec.Struct, frozen=True):
     traces: list[TraceSummary]  # Best match first; among equal matches, complete traces first.
     cache_addresses: dict[str, list[str]] = {}  # HOST:PORT#FINGERPRINT of live cache nodes, by site.
     is_quiet: bool = False  # Few runs are starting, so this one may spend bytes to save round trips.
+    is_burst: bool = False  # Dozens are starting, as when a study starts.
 
 
 class ActiveRun(msgspec.Struct, frozen=True):

@@ -64,6 +64,15 @@ class Segment:
         self.gaps_microseconds.append(min(int(gap_seconds * 1e6), MAX_UINT32))
         self._search_keys += create_search_key(path_index, access.offset)
 
+    def copy_accesses(self, indexes: range) -> "Segment":
+        segment = Segment()
+        for path, size in zip(self.paths, self.file_sizes, strict=True):
+            segment._add_path(path, size)
+        for column, source in zip(segment.get_columns(), self.get_columns(), strict=True):
+            column.extend(source[indexes.start : indexes.stop])
+        segment._search_keys += b"".join(map(create_search_key, segment.path_indexes, segment.offsets))
+        return segment
+
     def find_accesses(
         self, path: bytes, offset: int, indexes: range = range(MAX_ACCESS_COUNT)
     ) -> Iterator[int]:

@@ -7,7 +7,11 @@ from typing import NamedTuple
 from pinch.model.access import Access
 from pinch.model.protocol import TraceSummary
 from pinch.model.trace import Segment
-from pinch.policy.predictors.agreement import count_access_blocks, count_equal_accesses
+from pinch.policy.predictors.agreement import (
+    count_access_blocks,
+    count_equal_accesses,
+    select_shared_accesses,
+)
 
 MAX_TRACE_COUNT = 6
 MIN_SEGMENT_COUNT = 2
@@ -158,6 +162,23 @@ class TraceLibrary:
             indexes = range(start, start + max(counts, default=0))
             self._agreed_blocks[position] = count_access_blocks(segment, indexes)
         return self._agreed_blocks.get(position, 0)
+
+    def find_shared_start(self, program_key: bytes) -> Segment | None:
+        """Return the next small reads, if other commands of the program have all started with them."""
+        summaries = (item for item in self.summaries.values() if item.query.program_key == program_key)
+        keys = {item.query.command_key: (item.run_id, 0) for item in summaries}.values()
+        if self.closed_segment_count or not self._requested.isdisjoint(keys):
+            return None
+        segments = [self._segments[key] for key in keys if key in self._segments]
+        if len(segments) > 1:
+            segment = segments[0]
+            agreed_count = min(count_equal_accesses(segment, 0, other) for other in segments[1:])
+        elif (LIVE_RUN_ID, 0) in self._segments:
+            segment, agreed_count = self._segments[LIVE_RUN_ID, 0], self.live_agreed_count
+        else:
+            return None
+        indexes = select_shared_accesses(segment, agreed_count, self.open_segment)
+        return segment.copy_accesses(indexes) if indexes else None
 
     def count_live_agreement(self) -> int:
         """Count the first accesses of the live trace that this run has made too."""

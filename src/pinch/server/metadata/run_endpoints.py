@@ -88,8 +88,9 @@ class RunEndpoints:
                     traces = await self._traces.search_traces(dataset_id, admission.trace_query)
         capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
         cluster_map = self._fence.placement.cluster_map
-        caches, is_quiet = self._caches.group_live_addresses(), self._rate.record_admission(time.monotonic())
-        return Admission(record.version, capability, cluster_map, root_page, traces, caches, is_quiet)
+        caches, now = self._caches.group_live_addresses(), time.monotonic()
+        load = self._rate.record_admission(now), self._rate.is_in_burst(now)
+        return Admission(record.version, capability, cluster_map, root_page, traces, caches, *load)
 
     async def _list_runs(self, request: web.Request) -> web.Response:
         (claims := get_claims(request)).require_role("read")

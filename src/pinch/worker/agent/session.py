@@ -121,6 +121,7 @@ class Session:
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
         self._loaded_directories: deque[bytes] = deque(maxlen=DIRECTORY_CACHE_SIZE)
         self.traces = TraceExchange(self, services, run_id)
+        self.traces.awaits_shared_start = admission.is_burst
 
     @functools.cached_property
     def predictors(self) -> "Ensemble":
@@ -171,7 +172,8 @@ class Session:
         if not services.settings.is_prefetch_enabled:
             return
         self.pages.start_prefetch()
-        if query := services.settings.trace_query:  # Other runs read one file.
+        # A run without a query reads one file. In a burst, padding would delay the other runs' reads.
+        if (query := services.settings.trace_query) and not admission.is_burst:
             self.warmer = ConnectionWarmer(
                 connections, self, services.record, self.version.size, services.start_task, admission.is_quiet
             )

@@ -24,6 +24,7 @@ TIMEOUT_SECONDS = 10
 EXCEEDED_LIMIT_TIMEOUT_SECONDS = 20  # As for admission, which refuses the repeat of such a run by its trace.
 LIVE_HEDGE_DELAY_SECONDS = 3  # Else one slow second makes every run connect to another replica.
 MAX_PENDING_UPLOAD_COUNT = 8
+SHARED_START_RUN_ID = "0" * 32
 
 
 class TraceExchange:
@@ -48,6 +49,7 @@ class TraceExchange:
         self._is_redundant = False  # The cluster has declined the trace, since it has equal ones.
         self._live = LiveExchange(self.library, self._query, self._send_live_request, self._follow_live_trace)
         self._has_initial_plan = False
+        self.awaits_shared_start = False  # Set during a burst of admissions.
 
     @property
     def memory_bytes(self) -> int:
@@ -65,6 +67,7 @@ class TraceExchange:
             self._has_initial_plan = any(
                 item.query.command_key == self._query.command_key for item in summaries
             )
+            self.awaits_shared_start &= not self._has_initial_plan
             self._services.start_prediction_task(self._live.run(self._has_initial_plan))
 
     def note_file(self, path: bytes) -> None:
@@ -111,7 +114,19 @@ class TraceExchange:
         if is_same_command and not (self._has_initial_plan or self._paths):
             self._has_initial_plan = True
             self._session.predictors.start_trace(TraceSummary(LIVE_RUN_ID, self._query, 0, 1, 0, False), True)
+        self._follow_shared_start()
         self._services.schedule_step()
+
+    def _follow_shared_start(self) -> None:
+        """Request a study's common headers at once, as a trace of their own (journal/many-machines.md)."""
+        if self.awaits_shared_start and (segment := self.library.find_shared_start(self._query.program_key)):
+            self.awaits_shared_start = False
+            # The size selects the widest first window.
+            summary = TraceSummary(SHARED_START_RUN_ID, self._query, 0, 1, 1 << 40, False)
+            self.library.add_segment(summary.run_id, 0, segment)
+            self.library.add_summaries([summary])
+            if summary.run_id in self.library.summaries:
+                self._session.predictors.start_trace(summary, True)
 
     def _create_query(self) -> TraceQuery:
         return msgspec.structs.replace(self._query, file_keys=list(self._paths.values()))
@@ -165,6 +180,7 @@ class TraceExchange:
             )
             segment = Segment.decode(data)
         self.library.add_segment(run_id, index, segment)
+        self._follow_shared_start()
         self._services.schedule_step()
 
     async def _search_traces(self) -> None:
