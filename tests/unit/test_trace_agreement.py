@@ -92,5 +92,5 @@ def test_shared_start_ends_at_a_large_read_and_needs_this_run_to_agree():
     assert library.find_shared_start(b"program") is None
     library.live_agreed_count = HEADER_COUNT
     assert len(library.find_shared_start(b"program")) == 12
-    library.open_segment = live_segment.copy_accesses(range(1, 3))
+    library.open_segment = create_segment(1).copy_accesses(range(HEADER_COUNT, HEADER_COUNT + 2))
     assert library.find_shared_start(b"program") is None
