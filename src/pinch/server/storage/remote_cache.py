@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from pinch.common.errors import UsageError
-from pinch.common.transport.connection import BufferedResponse, ResponseError
+from pinch.common.transport.connection import BufferedResponse, DiscardedResponse, ResponseError
 from pinch.common.transport.corruption import CorruptionReporter
 from pinch.common.transport.sources import Source, SourcePool
 from pinch.model.chunk_request import (
@@ -23,6 +23,7 @@ from pinch.model.chunk_request import (
 )
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, DIGEST_BYTES, Buffer, ChunkReference, count_blocks
 from pinch.model.placement import ClusterMap
+from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.policy.routing.tier import list_proxied_addresses
 from pinch.server.storage.block_store import KEY, Block, BlockStore, is_valid_block
 from pinch.server.storage.request_queue import QueuedRequest, Response
@@ -52,14 +53,16 @@ class RemoteCache:
         self._writes: set[asyncio.Task[None]] = set()
         self._unwritten_blocks = 0
 
-    async def connect_to_partition(self, node_name: str) -> None:
-        """A handshake during a fill would triple the time of the read that waits for it."""
+    async def connect_to_partition(self, node_name: str, token: str) -> None:
+        """A fill would wait for the handshakes, and then for windows that are smaller than one block."""
+        target = RangeRequest("0" * 32, PADDING_DIGEST_HEX, 0, 1, 0, True).format_target()
         for address in list_proxied_addresses(self._get_cluster_map(), node_name):
             if not (source := self._sources.get_source(address)).is_warm:
-                connection = self._sources.get_connection(source)
-                with contextlib.suppress(TimeoutError):  # One at a time, so that reads are served meanwhile.
-                    await asyncio.wait_for(connection.wait_until_settled(), MAX_SILENCE_SECONDS)
-                if not (connection.is_connected or connection.handlers):
+                connection, response = self._sources.get_connection(source), DiscardedResponse(BLOCK_BYTES)
+                connection.send("GET", target, token, None, response)
+                try:  # One at a time, so that reads are served meanwhile.
+                    await asyncio.wait_for(response.future, MAX_SILENCE_SECONDS)
+                except (TimeoutError, ResponseError):
                     connection.close("timed out")
 
     def is_in_memory(self, request: RangeRequest) -> bool:

@@ -167,7 +167,8 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                     checkpoints.run(),
                     follow_revocations(),
                     repeat_forever(
-                        partial(cache.connect_to_partition, settings.name), CONNECTION_INTERVAL_SECONDS
+                        partial(cache.connect_to_partition, settings.name, settings.token),
+                        CONNECTION_INTERVAL_SECONDS,
                     ),
                     poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
                     repeat_forever(
