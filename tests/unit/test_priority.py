@@ -38,9 +38,9 @@ async def test_demand_is_first_and_prefetch_keeps_an_eighth_of_the_bytes():
 
 
 async def test_users_get_equal_shares_however_many_connections_they_have():
-    for is_prefetch in False, True:
-        order = await run_writes([("a", is_prefetch)] * 8 + [("b", is_prefetch)], 100)
-        assert order.count(("b", is_prefetch)) == 50
+    for is_large_prefetch, is_small_prefetch in (False, False), (True, True), (False, True):
+        order = await run_writes([("a", is_large_prefetch)] * 8 + [("b", is_small_prefetch)], 100)
+        assert order.count(("b", is_small_prefetch)) == 50
 
 
 async def test_demand_does_not_wait_for_the_fill_of_a_prefetch(tmp_path):

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, KeysView
 from typing import Generic, TypeVar
 
 DEMAND_BYTES_PER_PREFETCH_BYTE = 7  # Prefetch gets at least an eighth of the bytes.
@@ -18,6 +18,9 @@ class FairQueue(Generic[T]):
 
     def __bool__(self) -> bool:
         return bool(self._queues)
+
+    def get_users(self) -> KeysView[str]:
+        return self._queues.keys()
 
     def add_item(self, user: str, item: T) -> None:
         self._queues.setdefault(user, deque()).append(item)
@@ -49,7 +52,14 @@ class WriteScheduler:
         if is_prefetch:
             self._owed_prefetch_bytes = max(self._owed_prefetch_bytes - byte_count, -byte_count)
         elif self._prefetch_writes:
-            self._owed_prefetch_bytes += byte_count / DEMAND_BYTES_PER_PREFETCH_BYTE
+            self._owed_prefetch_bytes += byte_count * self._get_prefetch_ratio()
+
+    def _get_prefetch_ratio(self) -> float:
+        """A backlog of demand takes no more than its users' shares from the users who only prefetch."""
+        demand_users, ratio = self._demand_writes.get_users(), 0.0
+        if demand_users:
+            ratio = len(self._prefetch_writes.get_users() - demand_users) / len(demand_users)
+        return max(ratio, 1 / DEMAND_BYTES_PER_PREFETCH_BYTE)
 
     def _schedule_writes(self) -> None:
         if not self._is_scheduled and (self._demand_writes or self._prefetch_writes):
