@@ -32,7 +32,8 @@ def test_url_is_not_taken_for_a_directory(cluster, label, tmp_path, template):
         arguments = shlex.split(template.format(label=label, prefix=prefix))
         return cluster.run_pinch(*arguments, cwd=tmp_path, check=False)
 
-    for url in ("s3://bucket", "s3:/bucket"):
+    # `export` and `verify` accept s3://, which test_bucket_export.py covers.
+    for url in ("gs://bucket" if template.startswith(("export", "verify")) else "s3://bucket", "s3:/bucket"):
         result = run_command(url)
         assert (result.returncode, "is a URL" in result.stderr) == (2, True), result.stderr
     assert os.listdir(tmp_path / "s3:/bucket") == ["copy"]

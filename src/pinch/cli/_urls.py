@@ -28,6 +28,15 @@ class NonUrlType(click.ParamType):  # type: ignore[type-arg]  # It is not generi
         return self._inner_type.shell_complete(ctx, param, incomplete)
 
 
+def is_bucket_url(text: str) -> bool:
+    return text.startswith("s3://")
+
+
+class DirectoryOrBucketType(NonUrlType):
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        return value if is_bucket_url(value) else super().convert(value, param, ctx)
+
+
 def refuse_url_arguments(command: click.Command) -> None:
     """Give NonUrlType to each text, path or file parameter of `command` and of its subcommands."""
     for parameter in command.params:

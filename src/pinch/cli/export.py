@@ -18,7 +18,10 @@ from pinch.cli._datasets import (
 )
 from pinch.cli._output import print_json
 from pinch.cli._removed_options import create_removed_option
+from pinch.cli._urls import DirectoryOrBucketType, is_bucket_url
 from pinch.model.names import format_size, parse_location
+from pinch.tools.datasets.bucket import create_bucket_selection
+from pinch.tools.datasets.bucket_export import export_to_bucket
 from pinch.tools.datasets.directory import create_selection
 from pinch.tools.datasets.export import export_selection
 from pinch.tools.datasets.tree import VersionTree
@@ -27,7 +30,9 @@ from pinch.tools.process_pool import ProcessPool
 
 @click.command()
 @click.argument("location", metavar="NAME[@VERSION][/PATH]")
-@click.argument("directory", type=click.Path(file_okay=False), callback=refuse_empty_path)
+@click.argument(
+    "directory", type=DirectoryOrBucketType(click.Path(file_okay=False)), callback=refuse_empty_path
+)
 @click.option(
     "--delete",
     is_flag=True,
@@ -56,14 +61,20 @@ def command(
 
     Any other file in DIRECTORY is refused, unless it is excluded or --delete is given. Every byte is
     verified. Data that is already there is kept, so running the command again resumes it.
+    DIRECTORY may be s3://BUCKET/PREFIX.
     """
     reference, path = parse_location(location)
     started_at = time.monotonic()
 
     async def export_version(pool: ProcessPool, tree: VersionTree) -> None:
-        selection = await create_selection(tree, path, exclude, os.fsencode(directory))
         with show_progress() as report_progress:
-            result = await export_selection(pool, selection, delete, report_progress)
+            if is_bucket_url(directory):
+                target = await create_bucket_selection(tree, path, exclude, directory)
+                selection = target.selection
+                result = await export_to_bucket(pool, target, delete, report_progress)
+            else:
+                selection = await create_selection(tree, path, exclude, os.fsencode(directory))
+                result = await export_selection(pool, selection, delete, report_progress)
         version = tree.version
         print_unused_patterns(selection.exclusions.check_unused_patterns(version.label))
         changes = f"replaced {result.replaced_count} and removed {result.removed_count} path(s); "

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import sys
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple, get_args
 
 import click
@@ -17,9 +19,11 @@ from pinch.cli._datasets import (
     timeout_option,
 )
 from pinch.cli._output import RecordPrinter, quote_path, summarize_paths
+from pinch.cli._urls import DirectoryOrBucketType, is_bucket_url
 from pinch.common.errors import UsageError
 from pinch.model.manifest import join_path
 from pinch.model.names import format_size, parse_location
+from pinch.tools.datasets.bucket import BucketSelection, compare_bucket, create_bucket_selection
 from pinch.tools.datasets.directory import (
     FileState,
     Selection,
@@ -33,8 +37,9 @@ from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, OutputError, list_partial_paths
-from pinch.tools.publisher.exclusions import Exclusions
+from pinch.tools.publisher.exclusions import Exclusions, iterate_ancestors
 from pinch.tools.publisher.path_filter import is_git_repository
+from pinch.tools.publisher.transfer import ProgressCallback
 from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 
 
@@ -83,11 +88,13 @@ async def print_bad_replicas(
     return Outcome(exit_status, message, {"version": label, "counts": counts, **report._asdict()})
 
 
-async def print_differences(
-    directory: str, selection: Selection, printer: RecordPrinter, pool: ProcessPool, tree: VersionTree
-) -> Outcome:
-    counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
-    skipped_repositories: list[bytes] = []
+# It gets a path, and its state, which is None for what a publish skips.
+DifferenceCallback = Callable[[bytes, FileState | None], None]
+
+
+async def find_directory_differences(
+    pool: ProcessPool, selection: Selection, record: DifferenceCallback, report_progress: ProgressCallback
+) -> None:
     mount_points = list_mount_points(selection.directory.path)
 
     def is_disposable_state(path: bytes) -> bool:
@@ -99,28 +106,56 @@ async def print_differences(
             return name == OVERLAY_NAME and not list_partial_paths(parent)
         return False
 
-    def is_all_excluded(path: bytes) -> bool:
-        return not any(iterate_extra_paths(selection, path, mount_points))
+    def record_state(path: bytes, state: FileState) -> None:
+        if state != FileState.EXTRA:
+            record(path, state)
+        elif any(iterate_extra_paths(selection, path, mount_points)):
+            record(path, None if is_git_repository(path) or is_disposable_state(path) else state)
 
-    def print_difference(path: bytes, state: FileState) -> None:
-        if state == FileState.EQUAL or (state == FileState.EXTRA and is_all_excluded(path)):
-            return
-        if state == FileState.EXTRA and (is_git_repository(path) or is_disposable_state(path)):
-            skipped_repositories.append(path)
-            return
-        kind = state.name.lower()
-        counts[kind] += 1
-        printer.print_record(
-            f"{kind:<8}  {quote_path(path)}", {"difference": kind, "path": os.fsdecode(path)}
-        )
-
-    with show_progress() as report_progress:
-        await compare_directory(pool, selection, True, print_difference, report_progress)
+    await compare_directory(pool, selection, True, record_state, report_progress)
     if selection.root != (base := selection.directory.base):  # The root is a file.
         with convert_os_errors("list", selection.directory.path):
             paths = {join_path(base, name) for name in os.listdir(selection.directory.path)}
         for path in sorted(paths - {selection.root}):
-            print_difference(path, FileState.EXTRA)
+            record_state(path, FileState.EXTRA)
+
+
+async def find_bucket_differences(
+    pool: ProcessPool, target: BucketSelection, record: DifferenceCallback, report_progress: ProgressCallback
+) -> None:
+    repositories: set[bytes] = set()
+    for object_path, state in sorted((await compare_bucket(pool, target, report_progress)).items()):
+        path = target.get_version_path(object_path)
+        if state == FileState.EXTRA and (paths := set(filter(is_git_repository, iterate_ancestors(path)))):
+            repositories |= paths
+        else:
+            record(path, state)
+    for path in sorted(repositories):
+        record(path, None)
+
+
+async def print_differences(
+    directory: str,
+    selection: Selection,
+    printer: RecordPrinter,
+    find_differences: Callable[[DifferenceCallback, ProgressCallback], Awaitable[None]],
+) -> Outcome:
+    counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
+    skipped_repositories: list[bytes] = []
+    tree = selection.tree
+
+    def print_difference(path: bytes, state: FileState | None) -> None:
+        if state is None:
+            skipped_repositories.append(path)
+        elif state != FileState.EQUAL:
+            kind = state.name.lower()
+            counts[kind] += 1
+            printer.print_record(
+                f"{kind:<8}  {quote_path(path)}", {"difference": kind, "path": os.fsdecode(path)}
+            )
+
+    with show_progress() as report_progress:
+        await find_differences(print_difference, report_progress)
     print_unused_patterns(selection.exclusions.check_unused_patterns(directory))
     is_equal = sum(counts.values()) == counts["metadata"]
     if skipped_repositories:
@@ -140,7 +175,9 @@ async def print_differences(
 
 @click.command()
 @click.argument("location", metavar="NAME[@VERSION][/PATH]")
-@click.argument("directory", type=click.Path(exists=True, file_okay=False), required=False)
+@click.argument(
+    "directory", type=DirectoryOrBucketType(click.Path(exists=True, file_okay=False)), required=False
+)
 @click.option("--skip-replicas", is_flag=True, help="Only compare DIRECTORY. Not enough before deleting it.")
 @exclude_option
 @processes_option
@@ -155,10 +192,10 @@ def command(
     timeout: float,
     as_json: bool,
 ) -> None:
-    """Hash every replica of a version on its node, and compare the local DIRECTORY with the version.
+    """Hash every replica of a version on its node, and compare DIRECTORY with the version.
 
-    Exits with status 1 if a replica is bad, which starts its repair, or if the content of DIRECTORY
-    differs, and with 69 if a chunk is lost or a node could not be checked.
+    DIRECTORY may be s3://BUCKET/PREFIX. Exits with status 1 if a replica is bad, which starts its repair, or
+    if the content of DIRECTORY differs, and with 69 if a chunk is lost or a node could not be checked.
     """
     reference, root = parse_location(location)
     if skip_replicas and directory is None:
@@ -172,8 +209,15 @@ def command(
             outcome = await print_bad_replicas(root, exclusions, printer, pool, tree)
             print_unused_patterns(exclusions.check_unused_patterns(tree.version.label))
             return outcome
-        selection = await create_selection(tree, root, exclude, os.fsencode(directory), follows_symlinks=True)
-        local = await print_differences(directory, selection, printer, pool, tree)
+        if is_bucket_url(directory):
+            target = await create_bucket_selection(tree, root, exclude, directory)
+            selection, find_differences = target.selection, partial(find_bucket_differences, pool, target)
+        else:
+            selection = await create_selection(
+                tree, root, exclude, os.fsencode(directory), follows_symlinks=True
+            )
+            find_differences = partial(find_directory_differences, pool, selection)
+        local = await print_differences(directory, selection, printer, find_differences)
         if skip_replicas:
             return local
         printer.start_next_list("problems")

@@ -17,7 +17,7 @@ from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
 from pinch.tools.datasets.tree import VersionPiece, VersionTree, create_entry_ranges
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.batches import create_batches
-from pinch.tools.publisher.exclusions import Exclusions
+from pinch.tools.publisher.exclusions import Exclusions, iterate_ancestors
 from pinch.tools.publisher.transfer import ProgressCallback
 
 
@@ -52,6 +52,7 @@ class Selection(NamedTuple):
     directory: LocalDirectory
     size: int  # 0 if it is unknown.
     source_root: bytes  # `root` without symlinks.
+    keeps_symlinks: bool  # A bucket has none.
 
     @property
     def is_directory(self) -> bool:
@@ -59,7 +60,7 @@ class Selection(NamedTuple):
 
     def iterate_pieces(self) -> AsyncIterator[VersionPiece]:
         origin = Origin(self.source_root, self.root)
-        return iterate_contained_pieces(self.tree, origin, self.exclusions.is_excluded)
+        return iterate_contained_pieces(self.tree, origin, self.exclusions.is_excluded, self.keeps_symlinks)
 
 
 async def create_selection(
@@ -68,19 +69,30 @@ async def create_selection(
     exclude_patterns: Collection[str],
     directory: bytes,
     follows_symlinks: bool = False,
+    object_paths: Collection[bytes] | None = None,
 ) -> Selection:
-    """If `root` is a file, it corresponds to the file of that name in `directory`."""
+    """If `root` is a file, it corresponds to the file of that name in `directory`.
+
+    With `object_paths`, `directory` is the URL of a bucket's prefix, below which they are.
+    """
     _, source_root, entry = await tree.resolve_file(root)
     if b".." in (names := root.split(b"/")):  # --exclude is matched against this path.
         index = len(names) - names[::-1].index(b"..")
         parent = (await tree.resolve_file(b"/".join(names[:index]))).path
         root = b"/".join(filter(None, [parent, *names[index:]]))
     base = root if stat.S_ISDIR(entry.mode) else root.rpartition(b"/")[0]
-    local_directory = LocalDirectory(os.path.realpath(directory), base)
-    exclusions = Exclusions(exclude_patterns, local_directory.path, base, follows_symlinks)
+    if object_paths is None:
+        directory = os.path.realpath(directory)
+        exclusions = Exclusions(exclude_patterns, directory, base, follows_symlinks)
+    else:
+        exclusions = Exclusions(exclude_patterns, base=base)
+        for path in object_paths if exclusions.has_unused_path else ():
+            for ancestor in iterate_ancestors(path):
+                exclusions.is_excluded(join_path(base, ancestor))
     await check_exclusions(tree, exclusions)
+    size = entry.size if root else tree.version.size
     return Selection(
-        tree, root, exclusions, local_directory, entry.size if root else tree.version.size, source_root
+        tree, root, exclusions, LocalDirectory(directory, base), size, source_root, object_paths is None
     )
 
 
@@ -107,7 +119,10 @@ def convert_os_errors(action: str, path: bytes) -> Iterator[None]:
 def is_piece_equal(local_path: bytes, piece: VersionPiece) -> bool:
     with open(local_path, "rb") as file:
         file.seek(piece.chunk_index * CHUNK_BYTES)
-        data = file.read(piece.size)
+        return is_data_equal(file.read(piece.size), piece)
+
+
+def is_data_equal(data: bytes, piece: VersionPiece) -> bool:
     if piece.chunk is None or not data:
         return data == piece.content
     return create_chunk_reference(data) == piece.chunk

@@ -259,12 +259,7 @@ def _create_downloader(
                     _rewrite_piece(download)
                     if is_piece_equal(download.partial_path, piece):
                         return
-                chunk = piece.chunk
-                data = (
-                    await fetcher.fetch_chunk(chunk, piece.path, piece.chunk_index)
-                    if chunk
-                    else piece.content
-                )
+                data = await piece.fetch_data(fetcher)
                 descriptor = os.open(download.partial_path, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW, 0o600)
                 with open(descriptor, "wb") as file:
                     file.seek(piece.chunk_index * CHUNK_BYTES)

@@ -63,20 +63,19 @@ async def plan_export(
     mount_points = list_mount_points(destination)
     modified_paths = list(map(selection.directory.get_local_path, modified_roots))
     if not allows_deletion:
-        _refuse_paths(
+        refuse_differing_paths(
             modified_paths
             + [
                 selection.directory.get_local_path(root)
                 for root in extra_roots
                 if any(iterate_extra_paths(selection, root, mount_points))
             ],
-            f"differ from {label} or are not in it",
-            "pass --exclude for each one to keep, and --delete to replace or remove the others",
+            label,
         )
     for root in extra_roots + modified_roots:
         plan.removed_paths += iterate_extra_paths(selection, root, mount_points)
     plan.replaced_count = len(modified_paths)
-    _refuse_paths(
+    refuse_paths(
         set(modified_paths).difference(plan.removed_paths),
         f"have excluded content, but are files in {label}",
         "move that content, or exclude these paths",
@@ -91,13 +90,18 @@ async def plan_export(
             path for path in extended_directories if os.path.isdir(path) and os.path.realpath(path) == path
         ]
         obstacles = foreign_directories + list_obstacles(written_directories, plan.removed_paths)
-    _refuse_paths(
+    refuse_paths(
         obstacles, "cannot be changed by this user", "export as their owner, or choose another directory"
     )
     return plan
 
 
-def _refuse_paths(local_paths: Collection[bytes], problem: str, remedy: str) -> None:
+def refuse_differing_paths(local_paths: Collection[bytes], label: str) -> None:
+    remedy = "pass --exclude for each one to keep, and --delete to replace or remove the others"
+    refuse_paths(local_paths, f"differ from {label} or are not in it", remedy)
+
+
+def refuse_paths(local_paths: Collection[bytes], problem: str, remedy: str) -> None:
     if local_paths:
         examples = ", ".join(repr(os.fsdecode(path)) for path in sorted(local_paths)[:MAX_LISTED_PATH_COUNT])
         raise ConflictError(

@@ -1,6 +1,7 @@
 """Keeps the symlinks of a part of a version within that part.
 
-A link whose target is outside is replaced with the target's content, as in a publish.
+A link whose target is outside is replaced with the target's content, as in a publish. Without
+`keeps_symlinks`, every link is.
 """
 
 import os
@@ -34,7 +35,7 @@ def is_within(path: bytes, directory: bytes) -> bool:
 
 
 async def iterate_contained_pieces(
-    tree: VersionTree, root: Origin, is_excluded: Callable[[bytes], bool]
+    tree: VersionTree, root: Origin, is_excluded: Callable[[bytes], bool], keeps_symlinks: bool = True
 ) -> AsyncIterator[VersionPiece]:
     """Yield the pieces at and below `root.path`. A directory precedes its children, which are adjacent."""
     pending = deque([[root]])  # Each directory to copy, after the origins that contain it.
@@ -47,15 +48,14 @@ async def iterate_contained_pieces(
             path = origin.translate_path(piece.path)
             if piece.path == origin.source_path and len(origins) > 1:
                 continue  # It was yielded in place of the link.
-            if not piece.entry.is_symlink or is_target_contained(
-                piece.path, piece.content, origin.source_path
+            if not piece.entry.is_symlink or (
+                keeps_symlinks and is_target_contained(piece.path, piece.content, origin.source_path)
             ):
                 yield piece if path == piece.path else replace(piece, path=path)
                 continue
             target = await tree.resolve_file(piece.path)
-            if container := next(
-                (item for item in origins if is_within(target.path, item.source_path)), None
-            ):
+            container = next((item for item in origins if is_within(target.path, item.source_path)), None)
+            if container and keeps_symlinks:
                 text = create_relative_target(path, container.translate_path(target.path))
                 yield VersionPiece(path, replace(piece.entry, content=text), 0, 0, text)
             elif any(map(is_excluded, iterate_ancestors(target.path))):

@@ -109,6 +109,10 @@ class VersionPiece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def chunk(self) -> ChunkReference | None:
         return ChunkReference(self.content, self.size) if self.entry.size > MAX_INLINE_BYTES else None
 
+    async def fetch_data(self, fetcher: ChunkFetcher) -> bytes | bytearray:
+        chunk = self.chunk
+        return await fetcher.fetch_chunk(chunk, self.path, self.chunk_index) if chunk else self.content
+
 
 async def _advance_to_key(items: AsyncIterator[tuple[bytes, Entry]], key: bytes) -> Entry | None:
     async for item_key, value in items:

@@ -33,7 +33,6 @@ from pinch.tools.publisher.threads import map_in_threads
 
 MIN_BACKOFF_SECONDS = 0.1
 TIME_TAG_PREFIX = "time/"  # Marks a web server's ETag, which may stand for no more than a size and an mtime.
-CHANGE_PROBLEM = "it changed during the publish"
 LINK_PROBLEM = "it is a link or a special file: unpack or download the source, or pass --exclude"
 LIST_REMEDY = "name its files with --files-from, for example from the site's manifest or `rclone lsf -R`"
 
@@ -74,6 +73,9 @@ def get_tracking(piece: Piece) -> Tracking:
 class RemoteFiles(abc.ABC):
     """Paths are relative to the URL. If the URL is one object, that object's path is `file_name`."""
 
+    change_problem = "it changed during the publish"
+    verb = "read"  # For the message of a timeout.
+
     def __init__(self, url: str, timeout_seconds: float, file_name: bytes = b"") -> None:
         self.url = url
         self.file_name = file_name
@@ -89,6 +91,9 @@ class RemoteFiles(abc.ABC):
         url = os.fsencode(redact_urls(self.url))
         return url.rpartition(b"/")[0] if self.file_name else url
 
+    def create_error(self, path: bytes, problem: str) -> SourceError:
+        return create_source_error(self.root, path, problem)
+
     @abc.abstractmethod
     def find_file_name(self) -> bytes:
         """Return the name of the object at the URL, which is empty for a directory."""
@@ -96,7 +101,7 @@ class RemoteFiles(abc.ABC):
     def iterate_listing(self, is_skipped: Callable[[bytes], bool]) -> Iterable[ListedPath]:
         """Yield the paths in any order. Their parents, and the content of a skipped one, are optional."""
         problem = f"it is a directory, and a listing of this server may omit files: {LIST_REMEDY}"
-        raise create_source_error(self.root, b"", problem)
+        raise self.create_error(b"", problem)
 
     @abc.abstractmethod
     def _request_file(self, path: bytes) -> SourceFile:
@@ -145,7 +150,7 @@ class RemoteFiles(abc.ABC):
 
     def _check_file(self, file: SourceFile) -> None:
         if self.fetch_file(file.path) != file:
-            raise create_source_error(self.root, file.path, CHANGE_PROBLEM)
+            raise self.create_error(file.path, self.change_problem)
 
     def _read_contents(self, pieces: list[Piece]) -> list[bytes]:
         if not self._call(b"", self._open_connection):  # Seeking back may decompress again.
@@ -162,7 +167,7 @@ class RemoteFiles(abc.ABC):
             except Exception as error:
                 is_stalled = "Timeout" in type(error).__name__
                 if not is_stalled and self._request_file(path) != piece.file:
-                    raise create_source_error(self.root, path, CHANGE_PROBLEM) from None
+                    raise self.create_error(path, self.change_problem) from None
                 raise
 
         return self._call(path := piece.file.path, read_data)
@@ -186,13 +191,13 @@ class RemoteFiles(abc.ABC):
                 cause = find_cause(error)
                 problem = redact_urls(f"{type(cause).__name__}: {cause}")
                 if self._is_permanent(cause):
-                    raise create_source_error(self.root, path, problem) from None
+                    raise self.create_error(path, problem) from None
             stalled_at = max(started_at, time.monotonic() - self._stall_seconds)
             deadline = deadline or stalled_at + self._timeout_seconds
             if time.monotonic() > deadline:
                 location = os.fsdecode(os.path.join(self.root, path))
                 raise UnavailableError(
-                    f"cannot read {location} within {self._timeout_seconds:g} s: {problem}"
+                    f"cannot {self.verb} {location} within {self._timeout_seconds:g} s: {problem}"
                 )
             time.sleep(draw_backoff_seconds(MIN_BACKOFF_SECONDS, retry_count))
             retry_count += 1

@@ -10,9 +10,9 @@ from fsspec.asyn import sync
 from fsspec.core import url_to_fs
 
 from pinch.model.digest import CHUNK_BYTES
-from pinch.tools.publisher.remote.files import CHANGE_PROBLEM, ListedPath, RemoteFiles, create_remote_file
+from pinch.tools.publisher.remote.files import ListedPath, RemoteFiles, create_remote_file
 from pinch.tools.publisher.remote.timeouts import create_timeout_options
-from pinch.tools.publisher.source import Piece, SourceError, SourceFile, create_directory, create_source_error
+from pinch.tools.publisher.source import Piece, SourceError, SourceFile, create_directory
 
 
 class S3Files(RemoteFiles):
@@ -43,24 +43,27 @@ class S3Files(RemoteFiles):
             return os.fsencode(key.rpartition("/")[2])
         if file.size:
             problem = "it is both an object and a directory: end the URL with a slash for the directory"
-            raise create_source_error(self.root, b"", problem)
+            raise self.create_error(b"", problem)
         return b""
 
     def has_path(self, path: bytes) -> bool:
         return super().has_path(path) or (not self.file_name and self._has_children(path))
 
     def iterate_listing(self, is_skipped: Callable[[bytes], bool]) -> Iterator[ListedPath]:
+        for file in self.iterate_objects():
+            if file.size or file.path.rpartition(b"/")[2]:
+                yield ListedPath(file.path, file)
+            elif file.path:  # A marker of a directory.
+                yield ListedPath(file.path[:-1], create_directory(file.path[:-1]))
+
+    def iterate_objects(self) -> Iterator[SourceFile]:
         """Without a delimiter, one request returns 1,000 keys, however many directories they are in."""
-        prefix = self._get_prefix(b"")
+        prefix = self._call(b"", partial(self._get_prefix, b""))
         options: dict[str, str] = {}
         while True:
             page = self._call(b"", partial(self._request_page, prefix, **options))
             for item in page.get("Contents", ()):
-                path = os.fsencode(item["Key"].removeprefix(prefix))
-                if item["Size"] or not item["Key"].endswith("/"):
-                    yield ListedPath(path, _describe_object(path, item["Size"], item))
-                elif path:  # A marker of a directory.
-                    yield ListedPath(path[:-1], create_directory(path[:-1]))
+                yield _describe_object(os.fsencode(item["Key"].removeprefix(prefix)), item["Size"], item)
             if not page.get("IsTruncated"):
                 return
             options = {"ContinuationToken": page["NextContinuationToken"]}
@@ -101,7 +104,7 @@ class S3Files(RemoteFiles):
         async def read_body() -> bytes:
             with contextlib.closing(response["Body"]):
                 if _get_etag(response) != file.validator != "":  # The server ignores If-Match.
-                    raise create_source_error(self.root, file.path, CHANGE_PROBLEM)
+                    raise self.create_error(file.path, self.change_problem)
                 return bytes(await response["Body"].read())
 
         data: bytes = sync(self._location[0].loop, read_body)
