@@ -20,6 +20,8 @@ from pinch.worker.gateway.connections import get_connection_state
 
 STALL_SECONDS = 1  # A client that leaves during a shorter wait has cancelled its request, not timed out.
 PIECE_BYTES = 1 << 20
+# Each response holds up to two pieces in memory, so many concurrent ones use smaller pieces.
+SMALL_PIECE_BYTES, MAX_LARGE_PIECE_COUNT = 256 << 10, 16
 
 Result = TypeVar("Result")
 # It returns once the call that has failed on this client may be repeated, or raises.
@@ -28,6 +30,8 @@ current_exchange: contextvars.ContextVar["Exchange"] = contextvars.ContextVar("c
 
 
 class Exchange:
+    active_count = 0  # Of the entered exchanges in this process.
+
     def __init__(
         self, request: web.BaseRequest, reader: VersionReader, handle_read_failure: ReadFailureHandler
     ) -> None:
@@ -41,6 +45,12 @@ class Exchange:
         self._handle_read_failure = handle_read_failure
         self._waiting_since = time.monotonic()
         current_exchange.set(self)
+
+    def __enter__(self) -> None:
+        Exchange.active_count += 1
+
+    def __exit__(self, *exception: object) -> None:
+        Exchange.active_count -= 1
 
     def is_connected(self) -> bool:
         return get_connection_state(self.request.transport).is_open
@@ -76,22 +86,30 @@ class Exchange:
         await self._write_data(response, b"")
         await response.write_eof()
 
-    async def send_file(self, response: web.StreamResponse, file: File, offsets: range) -> None:
-        """The first piece precedes the headers, so that its failure can have a status."""
+    async def send_file(
+        self, response: web.StreamResponse, file: File, offsets: range, may_hint: bool
+    ) -> None:
+        """With `may_hint`, the first miss announces the rest of `offsets` to the agent.
+
+        The first piece precedes the headers, so that its failure can have a status.
+        """
+        stream = threading.get_native_id()  # A client spreads one sequence of reads over its connections.
         offset = offsets.start
         while offset < offsets.stop:
-            length = min(PIECE_BYTES, CHUNK_BYTES - offset % CHUNK_BYTES, offsets.stop - offset)
-            await self._write_data(response, await self._read_piece(file, offset, length))
+            piece_bytes = PIECE_BYTES if self.active_count <= MAX_LARGE_PIECE_COUNT else SMALL_PIECE_BYTES
+            length = min(piece_bytes, CHUNK_BYTES - offset % CHUNK_BYTES, offsets.stop - offset)
+            data = None
+            with contextlib.suppress(PinchError):  # The read in a thread handles it.
+                data = self._reader.read_if_cached(file, offset, length, stream)
+                if data is None and may_hint and offset + length < offsets.stop:
+                    may_hint = False
+                    self._reader.send_hints([(file, offset, offsets.stop - offset)], is_certain=True)
+            if data is None:
+                self.awaited_data = f"chunk {offset // CHUNK_BYTES} of {os.fsdecode(file.path)}"
+                data = await self.call_in_thread(partial(self._reader.read, file, offset, length, stream))
+            await self._write_data(response, data)
             offset += length
         await (response.write_eof() if offsets else self.send_response(response))
-
-    async def _read_piece(self, file: File, offset: int, length: int) -> bytes:
-        stream = threading.get_native_id()  # A client spreads one sequence of reads over its connections.
-        with contextlib.suppress(PinchError):
-            if (data := self._reader.read_if_cached(file, offset, length, stream)) is not None:
-                return data
-        self.awaited_data = f"chunk {offset // CHUNK_BYTES} of {os.fsdecode(file.path)}"
-        return await self.call_in_thread(partial(self._reader.read, file, offset, length, stream))
 
     async def _write_data(self, response: web.StreamResponse, data: bytes) -> None:
         self.check_wait()

@@ -46,6 +46,8 @@ class GatewayProcess:
         return None
 
     def _run_server(self, owner_descriptor: int) -> None:
+        # At its import, aiohttp loads the system's CA certificates, which this process never uses.
+        os.environ["SSL_CERT_FILE"] = os.devnull
         from pinch.worker.gateway.run_gateway import serve_run  # This import overlaps with admission.
 
         if packet := os.read(owner_descriptor, MAX_MESSAGE_BYTES):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import os
 import select
@@ -18,6 +19,7 @@ from pinch.worker.gateway.exchange import STALL_SECONDS, Exchange, check_current
 from pinch.worker.gateway.server import Gateway
 
 HEARTBEAT_SECONDS = 0.5  # For the launcher's hang detector.
+CACHED_CONNECTION_COUNT = 64
 DRAIN_SECONDS = 0.001
 DRAIN_ITERATION_COUNT = 8  # More than the event loop needs from an accept to the request's handler.
 
@@ -26,7 +28,7 @@ class RunGateway(Gateway):
     def __init__(self, reader: VersionReader, endpoint: Endpoint, has_s3: bool) -> None:
         super().__init__(reader, endpoint)
         self._has_s3 = has_s3
-        self._active_count = 0
+        self._find_client_uid = functools.lru_cache(CACHED_CONNECTION_COUNT)(find_client_uid)
         # The active ones, and those that were stalled and abandoned, by method, target and range.
         self._unanswered: dict[tuple[str, str, str], list[Exchange]] = {}
 
@@ -36,7 +38,7 @@ class RunGateway(Gateway):
 
     def _check_client(self, exchange: Exchange, has_secret: bool, bucket: str) -> None:
         """Every user can see an expanded {http} in the list of processes."""
-        uid = find_client_uid(exchange.request.transport)
+        uid = self._find_client_uid(exchange.request.transport)
         is_owner = uid in (None, 0, os.geteuid())
         if has_secret and not is_owner:
             self._record_failure(UnavailableError(f"the gateway has refused a request of user {uid}"))
@@ -57,12 +59,10 @@ class RunGateway(Gateway):
             exchanges.remove(earlier)
             exchange.is_stalled |= earlier.is_stalled
         exchanges.append(exchange)
-        self._active_count += 1
         try:
             yield
             exchange.is_stalled = False
         finally:
-            self._active_count -= 1
             if not exchange.is_stalled and exchange in exchanges:
                 exchanges.remove(exchange)
                 if not exchanges:
@@ -82,7 +82,7 @@ class RunGateway(Gateway):
             while True:  # A request that has no client ends once it has its data, or is stalled.
                 for _ in range(DRAIN_ITERATION_COUNT):
                     await asyncio.sleep(0)
-                if not (self._active_count or poller.poll(0)) or loop.time() > deadline:
+                if not (Exchange.active_count or poller.poll(0)) or loop.time() > deadline:
                     break
                 await asyncio.sleep(DRAIN_SECONDS)
             self._report_abandoned_request()

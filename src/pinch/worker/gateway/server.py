@@ -25,7 +25,7 @@ from pinch.worker.gateway import s3
 from pinch.worker.gateway.conditions import create_validators, evaluate_preconditions, select_range
 from pinch.worker.gateway.connections import reset_connection
 from pinch.worker.gateway.endpoint import REGION, Endpoint
-from pinch.worker.gateway.exchange import PIECE_BYTES, Exchange
+from pinch.worker.gateway.exchange import Exchange
 from pinch.worker.gateway.listing import find_target, iterate_children
 from pinch.worker.gateway.s3 import RequestError
 
@@ -85,7 +85,7 @@ class Gateway:
     async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         exchange = Exchange(request, self._reader, self._handle_read_failure)
         exchange.common_headers = self._create_cors_headers(request)
-        with contextlib.suppress(ConnectionError), self._track_exchange(exchange):
+        with exchange, contextlib.suppress(ConnectionError), self._track_exchange(exchange):
             try:
                 await self._route_request(exchange)
             except ConnectionError:
@@ -195,10 +195,8 @@ class Gateway:
         response.content_type, response.content_length = "application/octet-stream", len(offsets)
         if request.method == "HEAD":
             return await exchange.send_response(response)
-        if PIECE_BYTES < len(offsets) <= (MAX_OPEN_ENDED_HINT_BYTES if is_open_ended else size):
-            with contextlib.suppress(PinchError):  # The first read fails too.
-                self._reader.send_hints([(file, offsets.start, len(offsets))], is_certain=True)
-        await exchange.send_file(response, file, offsets)
+        needs_all = not is_open_ended or len(offsets) <= MAX_OPEN_ENDED_HINT_BYTES
+        await exchange.send_file(response, file, offsets, needs_all)
 
 
 async def send_error(exchange: Exchange, error: RequestError) -> None:
