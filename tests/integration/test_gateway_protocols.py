@@ -13,6 +13,7 @@ from urllib.parse import quote, urlsplit
 import botocore.config
 import botocore.exceptions
 import botocore.session
+import fsspec
 import psutil
 import pytest
 
@@ -153,6 +154,12 @@ def test_only_an_absent_path_has_status_404(endpoint):
     assert [send_request(f"{url}/empty", method)[0] for method in ("PUT", "DELETE", "POST")] == [405] * 3
 
 
+def test_fsspec_lists_a_name_that_resembles_a_url(cluster):
+    with serve_version(cluster, cluster.publish_files({"http.log": b"1"}).label) as (_, endpoint):
+        file_system = fsspec.filesystem("http")
+        assert [file_system.cat_file(url) for url in file_system.find(endpoint["http"])] == [b"1"]
+
+
 def test_only_the_named_origin_gets_cors_headers(endpoint):
     url = f"{endpoint['http']}/empty"
     request_headers = {"Origin": ORIGIN, "Access-Control-Request-Headers": "range,if-match"}
@@ -237,9 +244,10 @@ def test_request_waits_for_unavailable_data_and_for_a_new_agent(cluster, tmp_pat
         assert send_request(f"{endpoint['http']}/other")[::2] == (200, LARGE[::-1])
 
 
-def test_response_is_reset_when_the_server_stops(cluster):
+@pytest.mark.parametrize("max_fetch", ["100%", "1500kB"], ids=["sending", "stalled"])
+def test_response_is_reset_when_the_server_stops(cluster, max_fetch):
     version = cluster.publish_files({"large": LARGE * 4})
-    with serve_version(cluster, version.label) as (_, endpoint):
+    with serve_version(cluster, version.label, "--max-fetch", max_fetch) as (_, endpoint):
         parts = urlsplit(endpoint["http"])
         connection = socket.create_connection((parts.hostname, parts.port), TIMEOUT_SECONDS)
         connection.sendall(f"GET {parts.path}/large HTTP/1.0\r\n\r\n".encode())

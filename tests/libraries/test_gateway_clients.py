@@ -20,7 +20,7 @@ RCLONE_REMOTES = {
 @pytest.mark.parametrize(
     ("client", "url", "zarr_version"),
     [
-        *((client, url, 3) for client in ("pynwb", "zarr", "xarray") for url in ("{http}", "{s3}")),
+        *((client, url, 3) for client in ("fsspec", "pynwb", "zarr", "xarray") for url in ("{http}", "{s3}")),
         ("zarr", "{http}", 2),
         ("zarr", "{s3}", 2),
         ("remfile", "{http}", 3),

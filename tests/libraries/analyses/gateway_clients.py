@@ -3,6 +3,7 @@
 import os
 import sys
 from pathlib import Path
+from urllib.parse import unquote
 
 import fsspec
 import numpy as np
@@ -40,10 +41,18 @@ def compare_zarr():
 
     for name in ["format2.zarr"] + ["format3.zarr"] * zarr.__version__.startswith("3"):
         remote, local = (zarr.open_group(f"{root}/{name}", mode="r") for root in (url, directory))
-        if url.startswith("s3"):  # fsspec takes a link with a final slash for a name.
-            assert sorted(remote.array_keys()) == sorted(local.array_keys())
+        assert sorted(remote.array_keys()) == sorted(local.array_keys())
         for key, array in local.arrays():
             np.testing.assert_array_equal(remote[key][:], array[:])
+
+
+def compare_fsspec():
+    file_system, root = fsspec.url_to_fs(url)
+    paths = [unquote(path) if url.startswith("http") else path for path in file_system.find(root)]
+    assert sorted(path.removeprefix(f"{root}/") for path in paths) == local_paths
+    paths = file_system.glob(f"{root}/trials.parquet/*/*.parquet")
+    expected = sorted(path.read_bytes() for path in Path(directory).glob("trials.parquet/*/*.parquet"))
+    assert sorted(map(file_system.cat_file, paths)) == expected
 
 
 def compare_xarray():

@@ -171,7 +171,8 @@ class Gateway:
             f'<a href="{quote(name)}">{html.escape(name.decode(errors="replace"))}</a><br>\n'
             for name, _ in iterate_children(self._reader.manifest, directory)
         )
-        return f"<!DOCTYPE html>\n{''.join(links)}".encode()
+        # fsspec would take a name that starts with "http" for another site's URL, and omit it.
+        return "".join(["<!DOCTYPE html>\n", *links]).replace('href="http', 'href="%68ttp').encode()
 
     async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
         request, size = exchange.request, file.entry.size
