@@ -119,6 +119,16 @@ class Cursor:
         self._read_indexes = {index for index in self._read_indexes if index < self._get_span().stop}
         self.start_following()
 
+    def list_preceding_pairs(self, sequence: Sequence, pairs: Pairs) -> Pairs:
+        """If `pairs` continue its sequence, return its last pairs with the indexes of `sequence`."""
+        own = self.columns[0].sequence
+        shift = sequence.bounds.start - own.bounds.start
+        is_same = own.owner_address and own.rebase(-shift) == sequence
+        if not is_same or self.is_pending or any(index - shift in self._read_indexes for index, _ in pairs):
+            return []
+        is_next = 0 <= pairs[0][0] - shift - self._get_span().stop <= MAX_SKIPPED_COUNT
+        return [(index + shift, step) for index, step in self.pairs[-SECTION_STEP_COUNT:]] * is_next
+
     def read_keys(self, pairs: Pairs) -> Array:
         """Return the numbers that the first sequence itself holds for the steps of `pairs`."""
         indexes = np.array([index for index, _ in pairs])
@@ -179,7 +189,8 @@ class Cursor:
         if jump_index is not None and mask[max(jump_index - self._indexes.start, 0) :][1:3].any():
             expected = jump_index + 1
             self._read_indexes.add(jump_index)
-        for index in (np.flatnonzero(mask) + self._indexes.start).tolist():
+        indexes = np.flatnonzero(mask) + self._indexes.start
+        for index in np.sort(indexes[np.abs(indexes - expected).argsort()[:MAX_SKIPPED_COUNT]]).tolist():
             distance = abs(index - expected) + MAX_SKIPPED_COUNT * 3 // 4 * (index in self._read_indexes)
             is_near = distance <= MAX_SKIPPED_COUNT or (is_shared and index not in self._read_indexes)
             if is_near and (cost := distance + self._weigh_start_error(index, step)) < best_cost:

@@ -19,10 +19,10 @@ from pinch.worker.lookahead.containers import MIN_LENGTH
 from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.files import FileSpace, PageSource
 from pinch.worker.lookahead.forecast_filter import ForecastFilter
-from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, MIN_SWITCH_COUNT, Locator
+from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
 from pinch.worker.lookahead.loops import list_loop_sequences
 from pinch.worker.lookahead.members import find_member_index
-from pinch.worker.lookahead.memory import get_cached_page
+from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
 from pinch.worker.lookahead.nesting import search_outer_loop
 from pinch.worker.lookahead.processes import RunProcesses
 from pinch.worker.lookahead.refinement import (
@@ -37,9 +37,9 @@ from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
 from pinch.worker.lookahead.sequences import Batch, create_batches
 from pinch.worker.lookahead.spaces import JoinedSpace, Space, get_joined_key
-from pinch.worker.lookahead.stacks import LoopIndexes, find_main_stack, read_loop_indexes
+from pinch.worker.lookahead.stacks import find_main_stack, read_loop_indexes
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, Step, StepHistory, Visit
-from pinch.worker.lookahead.tracks import RECORD_STEP_COUNT, Track
+from pinch.worker.lookahead.tracks import Track
 
 MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
@@ -110,7 +110,6 @@ class Lookahead:
         self._changed_tracks: dict[Track, None] = {}  # Their cursors may have a forecast.
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
-        self._tentative_track: Track | None = None
         self._unconfirmed_cursor: tuple[Cursor, int] | None = (
             None  # The newest, with its first count of steps.
         )
@@ -144,26 +143,12 @@ class Lookahead:
     ) -> None:
         """`locations` are what `reads` touch in arrays. `miss_seconds` is the cost of one miss."""
         get_cached_page.cache_clear()
-        loop_indexes = self._read_loop_indexes(reads)
-        self._add_visits(self._locator.locate_reads(reads, locations, loop_indexes))
+        self._add_visits(self._locator.locate_reads(reads, locations))
         if (item := self._unconfirmed_cursor) and item[0].step_count > item[1]:
             self._unconfirmed_cursor = None
             self._budget.confirm_result()
         has_new_step = any(track.needs_cursor for track in self._unchecked_tracks)
         self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
-
-    def _read_loop_indexes(self, reads: list[Read]) -> dict[int, LoopIndexes]:
-        """Return the loops' positions by the `id` of each stream's last miss, which is probably pending."""
-        start_time = self._get_cpu_seconds()
-        misses = {read.stream: read for read in reads if read.is_missed}.values()
-        pids = {id(read): self._processes.get_pid(read.stream) for read in misses if self._budget.may_borrow}
-        indexes = {}
-        for pid in set(pids.values()):
-            memory = self._processes.get_memory(pid)
-            self._budget.has_stacks = bool(memory and find_main_stack(memory))
-            indexes[pid] = read_loop_indexes(memory) if memory else {}
-        self._budget.charge_time(self._get_cpu_seconds() - start_time)
-        return {key: indexes[pid] for key, pid in pids.items()}
 
     def _add_visits(self, visits: Iterable[tuple[Space, Visit]]) -> None:
         explained_numbers: dict[int, int] = {}  # Of the last read in each stream.
@@ -225,15 +210,6 @@ class Lookahead:
                 track.miss = None
 
     def _get_space_tracks(self, space: Space) -> SpaceTracks:
-        track = self._tentative_track
-        if (
-            track
-            and track.is_tentative
-            and (other := track.history.space) is not space
-            and other.kind == space.kind
-        ):
-            track.discard_cursors()  # The values may be positions in records that also select the file.
-            self._changed_tracks[track] = None
         space_tracks = self._spaces.pop(space.key, None)
         if space_tracks is None or space_tracks.space is not space:
             similar = (other for other in reversed(self._spaces.values()) if other.space.kind == space.kind)
@@ -271,21 +247,29 @@ class Lookahead:
         if new_kinds := {track.search_kind for track in unsearched if track.can_search}:
             self._searched_kinds.extend(new_kinds)
             self._budget.add_new_kind()
-        if not (tracks and self._budget.may_borrow):
+        if any(track.spans_files for track in self._missed_tracks if track.needs_cursor):
+            tracks = [track for track in tracks if track.spans_files]
+        if not (tracks and self._budget.start_check()):
             return
-        groups: dict[int, list[Track]] = {}  # By the process that has missed.
-        for track in self._list_searched_tracks():
-            if track.miss and track in tracks:
-                groups.setdefault(track.miss.pid, []).append(track)
-        for pid, group in groups.items() if groups and self._budget.start_check() else ():
-            restarted = [track for track in group if track.previous]
-            if self._match_loops(group) or self._match_batches(group, self._iterate_followed_batches(group)):
+        for pid in {track.miss.pid for track in tracks if track.miss}:
+            if not (memory := self._processes.get_memory(pid)):
                 continue
-            memories = self._processes.list_memories(pid) if restarted else []
-            if not (
-                memories and self._match_batches(restarted, self._search.iterate_recent_batches(memories))
-            ):
-                self._match_batches(group, self._search.retained_batches)
+            self._budget.has_stacks = bool(find_main_stack(memory))
+            loop_indexes = read_loop_indexes(memory)  # The reader is probably still waiting.
+            for track in tracks:
+                if track.miss and track.miss.pid == pid:
+                    track.miss.loop_indexes = track.miss.loop_indexes or loop_indexes
+            searched = (track for track in self._list_searched_tracks() if track in tracks)
+            self._check_tracks([track for track in searched if track.miss and track.miss.pid == pid], memory)
+
+    def _check_tracks(self, tracks: list[Track], memory: ProcessMemory) -> None:
+        if not tracks or self._match_loops(tracks) or not self._budget.may_borrow:
+            return
+        if self._match_batches(tracks, self._iterate_followed_batches(tracks)):
+            return
+        restarted = [track for track in tracks if track.previous]
+        if not (restarted and self._match_batches(restarted, self._search.iterate_restart_batches(memory))):
+            self._match_batches(tracks, self._search.retained_batches if self._budget.has_credit else ())
 
     def _list_recent_cursors(self) -> list[Cursor]:
         spaces = itertools.islice(reversed(self._spaces.values()), MAX_SEARCHED_TRACK_COUNT)
@@ -339,24 +323,12 @@ class Lookahead:
             functools.partial(list_loop_sequences, self._search.reachable_sequences)
         )
         candidates: list[tuple[Track, Candidate]] = []
-        for track in itertools.filterfalse(self._has_records, tracks):
+        for track in tracks:
             with contextlib.suppress(*self.ignored_errors):
                 candidates += [
                     (track, candidate) for candidate in track.iterate_loop_candidates(list_sequences)
                 ]
         return self._start_cursor(candidates)
-
-    def _has_records(self, track: Track) -> bool:
-        """Whether the loop's iterations alternate between the file of `track` and similar ones."""
-        joined = self._spaces.get(get_joined_key(track.history.space.kind))
-        if not (joined and track.miss):
-            return False
-        steps = joined.tracks[Grouping()].history.list_steps(RECORD_STEP_COUNT, track.miss.stream)
-        switches = (
-            first.path != second.path and first.loop_indexes != second.loop_indexes
-            for first, second in itertools.pairwise(steps)
-        )
-        return sum(switches) >= MIN_SWITCH_COUNT
 
     def _match_batches(self, tracks: list[Track], batches: Iterable[Batch]) -> bool:
         candidates: list[tuple[Track, Candidate]] = []
@@ -373,23 +345,40 @@ class Lookahead:
         """Start a cursor on the best candidate. Return whether it is useful."""
         candidates.sort(key=lambda item: item[1].rank, reverse=True)
         for track, candidate in candidates[:MAX_SEARCHED_TRACK_COUNT]:
-            cursor = track.add_cursor(candidate)
+            cursor = self._join_files(track, candidate) or track.add_cursor(candidate)
             if cursor is not None:
                 self._changed_tracks[track] = None
             if cursor is not None and cursor.is_useful:
                 self._search.add_result(candidate.column.sequence)
-                self._tentative_track = track if track.is_tentative else None
-                for other in () if track.is_tentative else self._spaces.values():
+                for other in self._spaces.values():
                     other.add_model(cursor)
                 steps = [*(step for _, step in cursor.pairs), *cursor.other_steps]
                 self._settle_misses({step.stream: sys.maxsize for step in steps})
                 self._unconfirmed_cursor = cursor, cursor.step_count
-                self._budget.add_result()
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
                 if candidate.is_restart or len(candidate.pairs) > 1:
                     self._passes.clear()
                 return True
         return False
+
+    def _join_files(self, track: Track, candidate: Candidate) -> Cursor | None:
+        """If `candidate` continues a sequence of another file, follow it as records that select the file."""
+        previous, space = track.previous, track.history.space
+        if not previous or previous.history.space is space or isinstance(space, FileSpace | JoinedSpace):
+            return None
+        if not (pairs := previous.list_preceding_pairs(candidate.column.sequence, candidate.pairs)):
+            return None
+        members = {pairs[-1][1].path: previous.history.space, candidate.pairs[-1][1].path: space}
+        joined = self._get_space_tracks(self._locator.join_spaces(members)).tracks[Grouping()]
+        cursor = joined.add_cursor(candidate._replace(pairs=pairs + candidate.pairs))
+        if not (cursor and cursor.is_useful):
+            return None
+        self._changed_tracks[joined] = None
+        for other in self._spaces.values():
+            for member_track in other.tracks.values() if other.space.kind == space.kind else ():
+                member_track.discard_cursors()
+                self._changed_tracks[member_track] = None
+        return cursor
 
     def _match_member_index(self, history: StepHistory, batch: Batch) -> None:
         path = history.steps[-1].path

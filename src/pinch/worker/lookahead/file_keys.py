@@ -14,7 +14,7 @@ GROUP_LENGTH = 64  # Keys are read this many at a time.
 CACHED_GROUP_COUNT = 64
 MAX_KEY_COUNT = 4096
 MIN_PAIR_COUNT = 5
-MIN_RULE_PATH_COUNT = 3
+MIN_RULE_PATH_COUNT = 2
 
 
 class FileKeys:
@@ -41,7 +41,7 @@ class FileKeys:
     def fit_rule(self) -> bool:
         """Return whether the keys are names from which the paths follow, so that no file need miss first."""
         texts, paths = [key for key in self.paths if isinstance(key, str)], list(self.paths.values())
-        cores = list_cores(paths) if len(texts) == len(paths) >= MIN_RULE_PATH_COUNT else []
+        cores = list_cores(paths, 1) if len(texts) == len(paths) >= MIN_RULE_PATH_COUNT else []
         self.rule = next(filter(None, (find_name_rule(texts, paths, parts[0]) for parts in cores)), None)
         return self.rule is not None
 

@@ -284,7 +284,7 @@ def get_common_suffix(texts: list[str]) -> str:
     return get_common_prefix([text[::-1] for text in texts])[::-1]
 
 
-def list_cores(paths: list[str]) -> list[list[str]]:
+def list_cores(paths: list[str], min_length: int = MIN_CORE_LENGTH) -> list[list[str]]:
     """Return the parts in which `paths` differ: for the whole paths, and for each of their components."""
     columns = [paths, *map(list, zip(*(path.split("/") for path in paths), strict=False))]
     cores = []
@@ -294,7 +294,7 @@ def list_cores(paths: list[str]) -> list[list[str]]:
             len(get_common_suffix(texts)),
         )
         parts = [text[start : len(text) - end] for text in texts]
-        if len(set(parts)) == len(parts) and min(map(len, parts)) >= MIN_CORE_LENGTH and parts not in cores:
+        if len(set(parts)) == len(parts) and min(map(len, parts)) >= min_length and parts not in cores:
             cores.append(parts)
     return cores
 

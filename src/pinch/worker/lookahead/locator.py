@@ -26,7 +26,6 @@ from pinch.worker.lookahead.files import (
 from pinch.worker.lookahead.members import MemberIndex
 from pinch.worker.lookahead.recent_files import RecentFiles
 from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, JoinedSpace, Space, get_volume
-from pinch.worker.lookahead.stacks import LoopIndexes
 from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, Visit
 
 SpaceType = TypeVar("SpaceType", bound=Space)
@@ -74,25 +73,17 @@ class Locator:
         self._spaces: OrderedDict[Hashable, Space] = OrderedDict()
         self._member_indexes: OrderedDict[str, MemberIndex] = OrderedDict()  # By path.
         self._recent_files = RecentFiles()
-        self._loop_indexes: OrderedDict[int, LoopIndexes] = OrderedDict()  # By the read's number.
         self._read_numbers = itertools.count()
         self._last_paths: dict[int, deque[str]] = {}  # By stream.
 
     def locate_reads(
-        self, reads: list[Read], locations: list[tuple[Read, Location]], loop_indexes: dict[int, LoopIndexes]
+        self, reads: list[Read], locations: list[tuple[Read, Location]]
     ) -> Iterator[tuple[Space, Visit]]:
-        """`locations` are what `reads` touch in the arrays that a file format's decoder knows.
-
-        `loop_indexes` has those of some reads, by their `id`.
-        """
+        """`locations` are what `reads` touch in the arrays that a file format's decoder knows."""
         read_locations: dict[int, list[Location]] = {}
         for read, location in locations:
             read_locations.setdefault(id(read), []).append(location)
         for read, number in zip(reads, self._read_numbers, strict=False):
-            if id(read) in loop_indexes:
-                touch_entry(self._loop_indexes, number, dict, SERIES_READ_COUNT).update(
-                    loop_indexes[id(read)]
-                )
             known = read_locations.get(id(read), [])
             is_metadata = read.length <= MAX_MINOR_BYTES and read.path.endswith(HDF5_SUFFIXES)
             if not known and read.file_size >= MIN_TARGET_BYTES and not is_metadata:
@@ -116,6 +107,15 @@ class Locator:
             read = Read(step.path, 0, step.box[0][0], step.length, step.stream, False, step.is_missed)
             yield from self._locate_in_targets(read, step.read_number, index.locate_read(read))
 
+    def join_spaces(self, members: dict[str, Space]) -> JoinedSpace:
+        """`members` are spaces of one kind, by path."""
+        model = next(iter(members.values()))
+        kind = self._get_array_kind(model.kind)
+        kind.joined = kind.joined or JoinedSpace(model, self._get_finder().find_files)
+        for path, member in members.items():
+            kind.joined.add_member(path, member)
+        return kind.joined
+
     def _locate_in_targets(
         self, read: Read, number: int, locations: list[Location]
     ) -> Iterator[tuple[Space, Visit]]:
@@ -130,16 +130,7 @@ class Locator:
 
     def _create_visit(self, read: Read, number: int, box: Box) -> Visit:
         pid = self._get_pid(read.stream)
-        return Visit(
-            box,
-            read.stream,
-            pid,
-            read.path,
-            read.is_missed,
-            number,
-            read.is_inferred,
-            self._loop_indexes.get(number),
-        )
+        return Visit(box, read.stream, pid, read.path, read.is_missed, number, read.is_inferred)
 
     def _get_space(
         self, key: Hashable, create_space: Callable[..., SpaceType], *arguments: object

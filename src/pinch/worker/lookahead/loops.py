@@ -3,7 +3,6 @@
 The index of each step's element is then known, so elements may be skipped, and steps may join or be hidden.
 """
 
-import itertools
 import math
 from collections.abc import Callable, Iterator
 
@@ -23,14 +22,14 @@ from pinch.worker.lookahead.stacks import Loop
 from pinch.worker.lookahead.steps import Step
 
 MAX_PAIR_COUNT = 8
-MAX_LANE_COUNT = 4
+MAX_LANE_COUNT = MIN_LOOP_LENGTH = 4
 MAX_OUTLIER_COUNT = 3
 # If the loop skips more elements, the selection itself may be found before MAX_PAIR_COUNT steps.
 MIN_READ_SHARE = 0.6
 MAX_LOOP_COUNT, MAX_SEQUENCE_COUNT = 6, 12  # Of one step, and of one loop.
-MIN_BITS = 11
-EXACT_SCALE_BITS = 4  # Nothing is fitted to indexes of rows.
+MIN_BITS, MIN_AXIS_BITS = 11.0, 2.0
 LOOSE_PENALTY_BITS = 8
+ROW_INDEX_BITS = 2
 RESTART_BITS = 32
 
 ListSequences = Callable[[Loop], list[Sequence]]
@@ -50,7 +49,7 @@ def list_loop_sequences(known_sequences: list[Sequence], loop: Loop) -> list[Seq
         return [create_range_sequence(loop)]
     own, length = [], loop.stop
     if loop.owner_address:
-        own = list(iterate_containers(loop.memory, [loop.owner_address], min_length=MIN_LENGTH))
+        own = list(iterate_containers(loop.memory, [loop.owner_address], min_length=MIN_LOOP_LENGTH))
         length = len(own[0].bounds) if own else 0
     others = (other for other in known_sequences if len(other.bounds) == length and other not in own)
     return [*own, *(other for other in others if other.memory is loop.memory)][:MAX_SEQUENCE_COUNT]
@@ -90,15 +89,26 @@ def match_loops(
     """`steps` are the last ones of one stream. `previous` has followed an earlier loop in such a space."""
     loops = next((step.loop_indexes for step in reversed(steps[-2:]) if step.loop_indexes), {})
     for loop in list(loops)[-MAX_LOOP_COUNT:]:
-        for pairs, sequence in itertools.product(iterate_alignments(loop, steps), list_sequences(loop)):
-            if pairs[-1][0] + 1 >= sequence.bounds.stop:
-                continue
-            if previous and (restart := match_restart(sequence, pairs, previous, space)):
-                yield restart
-            elif len(pairs) > 1 and sequence.value_encoding.content is not Content.NAME:
-                yield from match_values(sequence, pairs, steps, space)
-            elif len(pairs) > 1 and space.has_names:
-                yield from match_texts(sequence, pairs, steps, space)
+        for pairs in iterate_alignments(loop, steps):
+            axis_candidates: dict[int, list[Candidate]] = {}
+            for sequence in list_sequences(loop):
+                if pairs[-1][0] + 1 >= sequence.bounds.stop:
+                    continue
+                if previous and (restart := match_restart(sequence, pairs, previous, space)):
+                    yield restart
+                elif len(pairs) > 1 and sequence.value_encoding.content is not Content.NAME:
+                    for candidate in match_values(sequence, pairs, steps, space):
+                        axis_candidates.setdefault(candidate.column.axis_map.axis, []).append(candidate)
+                elif len(pairs) > 1 and space.has_names:
+                    yield from match_texts(sequence, pairs, steps, space)
+            # The evidence of several axes adds up. The others' sequences are found beside the best one's.
+            best = [max(group, key=get_bits) for group in axis_candidates.values()]
+            if (bits := sum(map(get_bits, best))) >= MIN_BITS + len(best) - 1:
+                yield max(best, key=get_bits)._replace(bits=MIN_BITS + bits)
+
+
+def get_bits(candidate: Candidate) -> float:
+    return candidate.bits
 
 
 def match_restart(sequence: Sequence, pairs: Pairs, previous: Cursor, space: Space) -> Candidate | None:
@@ -111,7 +121,8 @@ def match_restart(sequence: Sequence, pairs: Pairs, previous: Cursor, space: Spa
     count = int(np.logical_and.accumulate(is_match[::-1]).sum())
     # One step in the middle of a sequence may be that of another that the loop reads beside it.
     is_start = previous.is_finished or pairs[-1][0] - sequence.bounds.start < MIN_LENGTH
-    if not previous.is_ordered or count < (1 if is_start and len(pairs) == 1 else 2):
+    is_start |= bool(previous.list_preceding_pairs(column.sequence, pairs[-1:]))
+    if not previous.is_ordered or count < 2 - is_start:
         return None
     return Candidate(RESTART_BITS + count * previous.step_bits, column, pairs[-count:], previous.step_bits)
 
@@ -128,17 +139,19 @@ def match_values(sequence: Sequence, pairs: Pairs, steps: list[Step], space: Spa
     values = passed_values[indexes]
     for axis in range(len(space.sizes)):
         boxes = np.array([step.box[axis] for _, step in pairs], np.float64)
+        best_bits, best_scale, best_ranks = MIN_AXIS_BITS if len(space.sizes) > 1 else MIN_BITS, 0.0, []
         for ranks in iterate_subsets(values, boxes[:, 0]):
             bits, scale = score_values(values[ranks], boxes[ranks], space, axis)
-            if (bits := bits - math.log2(math.comb(len(pairs) - 1, len(ranks) - 1))) < MIN_BITS:
-                continue
-            slope = scale or fit_line(values[ranks], boxes[ranks, 0])[0]
-            positions = boxes[-1, 0] + slope * (passed_values[indexes[ranks[0]] :] - values[-1])
-            if len(pairs) == MAX_PAIR_COUNT or get_read_share(positions, steps, space, axis) > MIN_READ_SHARE:
-                column = Column(sequence, AxisMap(space, axis, known_scale=scale))
-                selected = [pairs[rank] for rank in ranks]
-                yield Candidate(MIN_BITS + bits, column, selected, bits / max(len(ranks) - 2, 1))
-            break
+            if (bits := bits - math.log2(math.comb(len(pairs) - 1, len(ranks) - 1))) > best_bits:
+                best_bits, best_scale, best_ranks = bits, scale, ranks
+        if not best_ranks:
+            continue
+        slope = best_scale or fit_line(values[best_ranks], boxes[best_ranks, 0])[0]
+        positions = boxes[-1, 0] + slope * (passed_values[indexes[best_ranks[0]] :] - values[-1])
+        if len(pairs) == MAX_PAIR_COUNT or get_read_share(positions, steps, space, axis) > MIN_READ_SHARE:
+            column = Column(sequence, AxisMap(space, axis, known_scale=best_scale))
+            selected = [pairs[rank] for rank in best_ranks]
+            yield Candidate(best_bits, column, selected, best_bits / max(len(selected) - 2, 1))
 
 
 def iterate_subsets(values: Array, starts: Array) -> Iterator[list[int]]:
@@ -174,7 +187,7 @@ def score_values(values: Array, boxes: Array, space: Space, axis: int) -> tuple[
             width = max(float(np.abs(positions - starts).max()), space.tolerance, scale)
             # The number of possible values is about the value itself, since small ones are common.
             if np.ptp(positions - starts) < tolerance:
-                return EXACT_SCALE_BITS + float(np.log2(1 + starts / width).sum()) * 0.75, scale
+                return float(np.log2(1 + starts / width).sum()) + ROW_INDEX_BITS * space.is_bytes, scale
     if len(values) < 3:
         return 0, 0
     slope, residuals = fit_line(values, starts)
@@ -192,10 +205,10 @@ def match_texts(sequence: Sequence, pairs: Pairs, steps: list[Step], space: Spac
     for count in range(min(len(pairs), 3), 1, -1):
         paths = [step.path for _, step in pairs[-count:]]
         texts = [sequence.read_texts(range(index, index + 1))[0] for index, _ in pairs[-count:]]
-        rules = (
-            find_name_rule(texts, paths, cores[0]) for cores in list_cores(paths) if cores[0] in texts[0]
-        )
-        if rule := next(filter(None, rules), None):
+        # The whole text may be a part of the path.
+        cores = [texts[0], *(parts[0] for parts in list_cores(paths, 1) if parts[0] in texts[0])]
+        rules = (find_name_rule(texts, paths, core) for core in cores if core and core in paths[0])
+        if len(set(paths)) == count and (rule := next(filter(None, rules), None)):
             column = Column(sequence, AxisMap(space, 0), rule)
             yield Candidate(MIN_BITS + count * NAME_BITS, column, pairs[-count:], NAME_BITS)
             return

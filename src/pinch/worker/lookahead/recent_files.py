@@ -15,6 +15,7 @@ RECENT_FILE_COUNT = 48
 MODEL_FILE_COUNT = 8
 MAX_BLOCK_COUNT = 1 << 12
 MAX_RANGE_COUNT = 8
+MIN_IRREGULAR_SHARE = 1 / 6
 MAX_COMPANION_DISTANCE = 4  # In files that one stream reads.
 MIN_COMPANION_COUNT = 3
 
@@ -30,15 +31,17 @@ class FileReads:
 
 
 def list_ranges(files: Iterable[FileReads]) -> Ranges:
-    """Return what most of `files` had read."""
+    """Return what most of `files` had read, or the whole file if they had each read another large part."""
     files = list(files)
-    if 2 * sum(2 * len(file.blocks) * BLOCK_BYTES >= file.size for file in files) >= len(files):
-        return [(0, WHOLE_FILE)]
     indexes = sorted(
         index
         for index in set().union(*(file.blocks for file in files))
         if 2 * sum(index in file.blocks for file in files) > len(files)
     )
+    shares = sorted(len(file.blocks) * BLOCK_BYTES / max(file.size, 1) for file in files)
+    is_irregular = 2 * len(indexes) * len(files) < sum(len(file.blocks) for file in files)
+    if not files or shares[len(shares) // 2] >= (MIN_IRREGULAR_SHARE if is_irregular else 1 / 2):
+        return [(0, WHOLE_FILE)]
     runs = [list(run) for _, run in itertools.groupby(enumerate(indexes), lambda item: item[1] - item[0])]
     ranges = [(run[0][1] * BLOCK_BYTES, len(run) * BLOCK_BYTES) for run in runs[:MAX_RANGE_COUNT]]
     has_footer = 2 * sum((file.size - 1) // BLOCK_BYTES in file.blocks for file in files) > len(files)

@@ -16,12 +16,13 @@ from pinch.policy.inference.columns import Column
 from pinch.worker.lookahead.containers import (
     MIN_LENGTH,
     MIN_TUPLE_LENGTH,
+    Objects,
     iterate_container_runs,
     iterate_containers,
 )
 from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.objects import OB_TYPE, Kind, get_object_type
-from pinch.worker.lookahead.raw_arrays import POOL_BYTES, iterate_packed_names, iterate_raw_runs
+from pinch.worker.lookahead.raw_arrays import iterate_packed_names, iterate_raw_runs
 from pinch.worker.lookahead.search_budget import PassKind
 from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_object_groups, list_segments
 from pinch.worker.lookahead.selections import list_selections
@@ -35,7 +36,8 @@ MAX_CONTAINER_COUNT = 2048
 MAX_RETAINED_LENGTH = 1 << 16
 MAX_PAIR_COUNT = 96
 MIN_TABLE_LENGTH = 16
-MAX_RECENT_COUNT = 12
+MAX_RECENT_COUNT = 4
+NEAR_GROUP_COUNT = 2
 MAX_FILE_COLUMN_COUNT = 32
 NARROW_STEPS, WIDE_STEPS = range(2, 5), range(5, 17)  # Only a matrix without a header needs them.
 
@@ -67,24 +69,26 @@ class Search:
         if len(self._recent) > MAX_RECENT_COUNT:
             self._recent.popitem(last=False)
 
-    def iterate_recent_batches(self, memories: list[ProcessMemory]) -> Iterator[Batch]:
-        """Forked workers have the same layout, so each is searched where any of them had a sequence.
-
-        The allocator's pools of the last sequences' objects come first, since they take a 32nd of the time.
-        """
-        searched = set()
-        for size, result in itertools.product((POOL_BYTES, SEGMENT_BYTES), reversed(self._recent.values())):
+    def iterate_restart_batches(self, memory: ProcessMemory) -> Iterator[Batch]:
+        """Yield the sequences that are stored like the last ones. Forked workers have the same layout."""
+        groups: set[object] = set()
+        for result in reversed(self._recent.values()):
             sequence = result.sequence
-            memory = sequence.memory if sequence.memory in memories else memories[-1]
-            segment = get_segment(sequence.owner_address or sequence.address, size)
-            if (memory, segment) in searched or not (sequence.owner_address or size == SEGMENT_BYTES):
+            segment = get_segment(sequence.owner_address or sequence.address)
+            is_reachable = bool(sequence.owner_address and find_main_stack(memory))
+            if (group := (sequence.encoding if is_reachable else segment)) in groups:
                 continue
-            searched.add((memory, segment))
+            groups.add(group)
             if sequence.column and not sequence.owner_address:
                 sequences = self._list_selections(memory) + self.list_file_sequences(memory)
-                yield from create_batches(iterate_heads(sequences, INDIRECT_HEAD_LENGTH))
-            else:
-                yield from create_batches(iterate_similar_runs(memory, segment, *result))
+                yield from create_head_batches(sequences, INDIRECT_HEAD_LENGTH)
+                continue
+            for objects in (
+                itertools.islice(iterate_reachable_groups(memory), NEAR_GROUP_COUNT)
+                if is_reachable
+                else [segment]
+            ):
+                yield from create_batches(iterate_similar_runs(memory, objects, *result))
 
     def list_file_sequences(self, memory: ProcessMemory) -> list[Sequence]:
         """A loop may read its values from a file as it goes, or through a mapping."""
@@ -185,11 +189,11 @@ def iterate_tails(sequences: Iterable[Sequence]) -> Iterator[Run]:
 
 
 def iterate_similar_runs(
-    memory: ProcessMemory, segment: range, model: Sequence, type_address: int
+    memory: ProcessMemory, segment: Objects, model: Sequence, type_address: int
 ) -> Iterator[Run]:
     """Yield the starts of the sequences that are stored like `model`."""
     dtype, content, _ = model.encoding
-    if model.bounds == UNBOUNDED:
+    if model.bounds == UNBOUNDED and isinstance(segment, range):
         return iterate_raw_runs(memory, segment, [abs(model.stride) // np.dtype(dtype).itemsize], [dtype])
     iterate_columns = (lambda pointers: iter(())) if content is Content.VALUE else None
     min_length = max(min(len(model.bounds) // 4, MIN_LENGTH), 2)

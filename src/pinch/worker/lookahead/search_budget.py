@@ -4,13 +4,13 @@ import math
 from enum import Enum, auto
 
 MAX_CREDIT_SECONDS = 0.4
-RESULT_CREDIT_SECONDS = 0.1
+RESULT_CREDIT_SECONDS = MAX_DEBT_SECONDS = 0.1
 # A miss earns as much search time as it has cost. That share halves after this long without a result, and
 # sooner if the stacks are known, since a scan then rarely finds more than they lead to.
 FAILURE_SECONDS, FAILURE_SECONDS_WITH_STACKS = 1, 0.15
 MIN_SHARE = 1 / 32
 MAX_PASS_INTERVAL = 256  # In missed steps.
-EAGER_CHECK_COUNT = 8
+EAGER_CHECK_COUNT, MAX_CHECK_INTERVAL = 8, 16
 
 
 class PassKind(Enum):
@@ -42,7 +42,7 @@ class SearchBudget:
     @property
     def may_borrow(self) -> bool:
         """Whether the searches that take a few milliseconds may run. Scans cannot spend their time."""
-        return self._credit_seconds > -MAX_CREDIT_SECONDS
+        return self._credit_seconds > -MAX_DEBT_SECONDS
 
     def add_misses(self, seconds: float, has_new_step: bool) -> None:
         self._add_credit(max(self._get_share(), MIN_SHARE) * seconds)
@@ -55,13 +55,9 @@ class SearchBudget:
     def add_new_kind(self) -> None:
         """Earlier failures say little about a kind of space that has not been searched."""
         self._failed_seconds /= 2
-        self._credit_seconds = max(self._credit_seconds, 0)
+        self._credit_seconds = max(self._credit_seconds, -MAX_DEBT_SECONDS / 2)
         self._add_credit(self._get_share() * MAX_CREDIT_SECONDS / 2)
-        self._check_count = 0
         self._reset_passes()
-
-    def add_result(self) -> None:
-        self._check_count = 0
 
     def confirm_result(self) -> None:
         """It has forecast a step. A library's record of its earlier reads matches too, but never does."""
@@ -83,7 +79,9 @@ class SearchBudget:
     def start_check(self) -> bool:
         """Return whether to look for a missed step in the sequences that are already known."""
         self._skipped_check_count += 1
-        if self._skipped_check_count <= (self._check_count // EAGER_CHECK_COUNT) ** 2:
+        if self._skipped_check_count <= min(
+            (self._check_count // EAGER_CHECK_COUNT) ** 2, MAX_CHECK_INTERVAL
+        ):
             return False
         self._check_count, self._skipped_check_count = self._check_count + 1, 0
         return True
@@ -96,5 +94,5 @@ class SearchBudget:
         self._credit_seconds = min(self._credit_seconds + seconds, MAX_CREDIT_SECONDS)
 
     def _reset_passes(self) -> None:
-        self._miss_count = 0
+        self._miss_count = self._check_count = 0
         self._next_pass_counts.clear()

@@ -25,9 +25,9 @@ class Segments(NamedTuple):
     unlikely: list[range]
 
 
-def get_segment(address: int, size: int = SEGMENT_BYTES) -> range:
-    start = address - address % size
-    return range(start, start + size)
+def get_segment(address: int) -> range:
+    start = address - address % SEGMENT_BYTES
+    return range(start, start + SEGMENT_BYTES)
 
 
 def list_segments(memory: ProcessMemory) -> Generator[None, None, Segments]:

@@ -112,7 +112,7 @@ class JoinedSpace(Space):
         for path, box in zip(paths, boxes, strict=True):
             if path and files.get(path):
                 _, origin, _ = next(model.map_boxes([((0, 1),)]))[0]
-                yield [(path, 0, origin)] * (origin > 0) + [(path, origin + box[0][0], get_volume(box))]
+                yield [(path, 0, origin + 1), (path, origin + box[0][0], get_volume(box))]
             elif path and (member := self._members.get(path)):
                 sides = tuple(
                     (start, min(stop, size)) for (start, stop), size in zip(box, member.sizes, strict=True)

@@ -16,7 +16,6 @@ MAX_MINOR_BYTES = 8 << 10
 MIN_PERIOD_COUNT = 3
 SCAN_STEP_COUNT = 8
 SHARED_STEP_COUNT = 5
-MAX_START_BYTES = 64 << 10
 
 
 class Visit(NamedTuple):
@@ -29,7 +28,6 @@ class Visit(NamedTuple):
     is_missed: bool
     read_number: int
     is_inferred: bool = False
-    loop_indexes: LoopIndexes | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -86,10 +84,6 @@ class StepHistory:
                 )
                 self._minor_length = min(lengths[-2:][0] // 16, MAX_MINOR_BYTES)
         step.is_inferred |= visit.is_inferred
-        if visit.loop_indexes and not step.loop_indexes:
-            # A later part of a step may belong to another iteration, whose range has joined it.
-            is_start = visit.box[0][0] <= step.box[0][0] + MAX_START_BYTES or not self.space.is_bytes
-            step.loop_indexes = visit.loop_indexes if is_start else {}
         if step.is_reported or (step.length <= self._minor_length and not self._expects_growth(step)):
             return None
         step.is_reported = True

@@ -18,11 +18,11 @@ from pinch.worker.lookahead.candidates import (
 from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Cursor
 from pinch.worker.lookahead.files import NumberSpace, RankSpace
 from pinch.worker.lookahead.loops import ListSequences, match_loops
-from pinch.worker.lookahead.matching import MIN_PATTERN_LENGTH, Pairs, Pattern, create_patterns
+from pinch.worker.lookahead.matching import Pairs, Pattern, create_patterns
 from pinch.worker.lookahead.nesting import MAX_SLICE_LENGTH, InnerLoop, OuterLoop
 from pinch.worker.lookahead.refinement import add_siblings
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
-from pinch.worker.lookahead.spaces import ByteSpace, CellSpace, JoinedSpace
+from pinch.worker.lookahead.spaces import JoinedSpace
 from pinch.worker.lookahead.steps import Step, StepHistory, Visit, list_shared_paths
 
 MAX_CURSOR_COUNT = 64
@@ -31,8 +31,6 @@ MAX_MISS_AGE = 48  # In steps. After that, other predictors are doing well witho
 RECORD_STEP_COUNT = FIRST_REFINEMENT_INTERVAL = 8
 LEAD_STEP_COUNT = 48  # How far before the end of an inner sequence the next one is forecast.
 EARLY_STEP_COUNTS = range(2, 12)  # Enough to suspect a loop, but maybe too few for a pattern.
-LANE_COUNTS = (2, 3)
-MIN_LANE_STEP_COUNT, LANE_STEP_COUNT = 5, 8
 MIN_FOUND_COUNT = 3  # Restarts before an outer loop is sought.
 MAX_PENDING_COUNT = 3  # Besides one for each reader.
 
@@ -90,13 +88,6 @@ class Track:
         if self.previous and self.previous.file_keys:
             return len({step.path for step in steps}) > 1
         return len(steps) > 1 and bool(list_shared_paths(steps))
-
-    @property
-    def is_tentative(self) -> bool:
-        """Whether its cursor has matched indexes of rows, in fewer steps than a pattern needs."""
-        is_array = isinstance(self.history.space, ByteSpace | CellSpace) and not self.history.space.has_names
-        samples = self.previous.columns[0].axis_map.samples if self.previous and is_array else ()
-        return 0 < len(samples) < MIN_PATTERN_LENGTH
 
     @property
     def needs_names(self) -> bool:
@@ -315,15 +306,7 @@ class Track:
     def _get_patterns(self) -> list[Pattern]:
         if self._patterns is None:
             space, self._patterns = self.history.space, []
-            orders = self._list_orders()
-            # An iteration may read for several sequences in turn, as for pairs or triplets.
-            orders += [
-                steps[::-count][:LANE_STEP_COUNT][::-1]
-                for steps in orders[:1]
-                for count in LANE_COUNTS
-                if len(steps) >= MIN_LANE_STEP_COUNT * count and len(space.sizes) == 1
-            ]
-            for steps in orders:
+            for steps in self._list_orders():
                 # The first cell of a step that is still being read may be any of its cells.
                 steps = steps[:-1] if space.merges_threads else steps
                 axes = [create_patterns(space, steps, axis) for axis in range(len(space.sizes))]
