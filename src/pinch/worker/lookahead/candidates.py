@@ -48,7 +48,8 @@ class Candidate(NamedTuple):
 
 
 def get_required_bits(sequence: Sequence) -> float:
-    return MIN_RAW_BITS if sequence.bounds == UNBOUNDED else MIN_CONTAINER_BITS
+    """A match far from the start of a container is as likely a coincidence as one in raw memory."""
+    return min(MIN_CONTAINER_BITS + math.log2(1 + -sequence.bounds.start // NEIGHBOR_COUNT), MIN_RAW_BITS)
 
 
 def get_typical_jump(starts: Array) -> float:

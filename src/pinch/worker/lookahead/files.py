@@ -222,8 +222,10 @@ class SeriesSpace(Space):
     miss_cost = ByteSpace.miss_cost
 
     def __init__(self, read: Read, ordinals: list[int], finder: FileFinder) -> None:
-        """Concatenate the files at `ordinals`, and those between them whose names are like `read.path`."""
-        first, last, kind = min(ordinals), max(ordinals), NUMBER.sub("", read.path)
+        """Concatenate the files at `ordinals`, and those between and beside them that are named alike."""
+        siblings = finder.get_child_ordinals(read.path.rpartition("/")[0]) or ordinals
+        first, last = min(*ordinals, siblings[0]), max(*ordinals, siblings[-1])
+        kind = NUMBER.sub("", read.path)
         files = finder.get_files(
             range(first, last + 1) if last - first < MAX_SERIES_LENGTH else sorted(set(ordinals))
         )

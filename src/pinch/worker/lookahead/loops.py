@@ -195,7 +195,7 @@ def score_values(values: Array, boxes: Array, space: Space, axis: int) -> tuple[
     if not (slope > 0 and jump):
         return 0, 0
     penalty_bits = LOOSE_PENALTY_BITS * (error > RESIDUAL_MARGIN * tolerance)
-    return (len(values) - 2) * math.log2(jump / max(error, tolerance)) - penalty_bits, 0
+    return (len(values) - 2) * math.log2(jump / max(error, (3 * tolerance + error) / 4)) - penalty_bits, 0
 
 
 def match_texts(sequence: Sequence, pairs: Pairs, steps: list[Step], space: Space) -> Iterator[Candidate]:

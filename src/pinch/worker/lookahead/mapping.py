@@ -19,6 +19,7 @@ MAX_SAMPLE_COUNT = 512
 MIN_ESTIMATE_COUNT = 4
 MIN_OBSERVED_COUNT = MIN_KNOWN_SCALE_COUNT = 6
 MIN_INTERPOLATED_COUNT = 12
+MAX_SLOPE_SAMPLE_COUNT = 32
 OUTLIER_SHARE = 0.05
 OUTLIER_ROUND_COUNT = 3
 ERROR_MULTIPLE = 3  # Interpolation errs the most in the largest gaps between samples.
@@ -66,9 +67,17 @@ def fit_line(values: Array, positions: Array) -> tuple[Array, Array]:
     return scales, positions - positions.mean() - scales[..., None] * deviations
 
 
+def get_median_slope(values: Array, positions: Array) -> float:
+    """Unlike least squares, it ignores an outlier among a few samples."""
+    values, positions = values[-MAX_SLOPE_SAMPLE_COUNT:], positions[-MAX_SLOPE_SAMPLE_COUNT:]
+    distances = values[:, None] - values
+    slopes = (positions[:, None] - positions)[distances > 0] / distances[distances > 0]
+    return get_quantile(slopes) if len(slopes) else math.nan
+
+
 class AxisMap:
     def __init__(self, space: Space, axis: int, side: int = START, known_scale: float = 0) -> None:
-        """With `side` STOP, the values say where the steps end. `known_scale` is for the first samples."""
+        """With `side` STOP, the values say where the steps end. `known_scale` replaces a poor estimate."""
         self._known_scale = known_scale
         self.side = side
         self.granule = 1
@@ -110,22 +119,27 @@ class AxisMap:
         if len(observed) >= MIN_OBSERVED_COUNT:  # A map that is fitted to its own forecasts keeps widening.
             self.samples = deque(observed, MAX_SAMPLE_COUNT)
         rows = [(value, next_value, *self.get_range(step)) for value, next_value, step in self.samples]
-        rows = rows[:-1] if self.side == STOP else rows  # The last step may be incomplete.
+        rows = rows[:-1] if self.side == STOP and len(rows) > 2 else rows  # The last step may be incomplete.
         values, next_values, starts, stops = np.array(rows, np.float64).T
         granule = get_granule(starts) if self.space.is_bytes else 1
         if len(values) < MIN_ESTIMATE_COUNT:
             granule = math.gcd(granule, get_granule(np.append(starts, stops)))
         scale, residuals = fit_line(values, starts)
-        if self._known_scale and len(values) < MIN_KNOWN_SCALE_COUNT:
+        if is_known := self._known_scale and (len(values) < MIN_KNOWN_SCALE_COUNT or self.side == STOP):
             scale, residuals = np.array(self._known_scale), starts - self._known_scale * values
         if np.ptp(residuals) < 1:  # Nothing is rounded, and a few starts may have a common divisor by chance.
             granule = math.gcd(granule, self.space.tolerance)
         self.granule = granule
         # Pages that the kernel has cached hide the start of a step, and earlier steps may join it.
-        for _ in range(OUTLIER_ROUND_COUNT):
-            errors = starts - scale * values
+        for round_index in range(OUTLIER_ROUND_COUNT):
+            errors = (
+                starts - (scale if round_index or is_known else get_median_slope(values, starts)) * values
+            )
             errors = np.abs(errors - get_quantile(errors))
             if (is_inlier := errors <= max(4 * get_quantile(errors), granule)).all() or is_inlier.sum() < 2:
+                break
+            if is_known:
+                residuals = residuals[is_inlier]
                 break
             scale, residuals = fit_line(values[is_inlier], starts[is_inlier])
         if np.ptp(residuals) <= 2 * max(granule, self.space.tolerance):  # The others matched by chance.
@@ -139,6 +153,8 @@ class AxisMap:
         width = self.space.tolerance if len(values) < MIN_ESTIMATE_COUNT else float(np.ptp(residuals))
         self._scale_error = 2 * width / float(np.ptp(values)) / math.sqrt(len(values))
         self._choose_scale(float(scale), is_integer=not (values % 1).any())
+        if is_known:
+            self.scale, self._scale_error = self._known_scale, 0
         self._knots = None
         centers = self._interpolate_centers(values, starts, max(granule, self.space.tolerance))
         self._start = fit_edge(centers, starts, granule, self.space.miss_cost)
@@ -155,7 +171,7 @@ class AxisMap:
         granule = math.gcd(get_granule(stops[is_single]), granule)
         self._stop = fit_edge(-centers[is_single], -stops[is_single], granule, self.space.miss_cost)
         self.length = get_quantile((stops - starts)[is_single])
-        self._max_margin = self.length / 4 if self.scale == scale else 0
+        self._max_margin = self.length / 4 if self.scale == scale and not is_known else 0
 
     def predict_ranges(self, values: Array) -> tuple[Array, Array]:
         centers = self.scale * values + (np.interp(values, *self._knots) if self._knots else 0)

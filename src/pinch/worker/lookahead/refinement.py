@@ -10,14 +10,18 @@ from pinch.worker.lookahead.candidates import match_pattern
 from pinch.worker.lookahead.containers import MAX_COLUMN_COUNT, iterate_containers, iterate_own_columns
 from pinch.worker.lookahead.cursor import Column, Cursor
 from pinch.worker.lookahead.file_keys import FileKeys, find_file_keys
+from pinch.worker.lookahead.loops import score_values
 from pinch.worker.lookahead.mapping import START, STOP, AxisMap, Sample, fit_line, get_granule
 from pinch.worker.lookahead.matching import RESIDUAL_MARGIN, Pairs, create_patterns
+from pinch.worker.lookahead.memory import WORD_BYTES
 from pinch.worker.lookahead.segments import get_segment
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Sequence
 from pinch.worker.lookahead.steps import Step
 
 MIN_TEST_COUNT = 4
 MIN_TABLE_TEST_COUNT = 6
+MIN_SIBLING_BITS = 4
+MAX_LENGTH_FACTOR = 4
 MIN_LENGTH_RATIO = 1.5  # Between long and short steps, for their stops to need a column.
 
 
@@ -69,8 +73,12 @@ def needs_refinement(cursor: Cursor) -> bool:
 def add_siblings(cursor: Cursor, previous_keys: FileKeys | None = None) -> None:
     """`previous_keys` are those of the loop that `cursor` restarts."""
     sequence = cursor.columns[0].sequence
-    for sibling in iterate_siblings(sequence) if list_missing_maps(cursor) else ():
-        add_column(cursor, sibling)
+    has_fields = sequence.table or sequence.encoding.field or abs(sequence.stride) > WORD_BYTES
+    # The fields of one record are cheap to test, even before the steps show that a column is missing.
+    is_due = (has_fields and not cursor.columns[0].rule) or cursor.model_columns or list_missing_maps(cursor)
+    siblings = list(iterate_siblings(sequence)) if is_due else []
+    for add_sibling, sibling in itertools.product((add_column, add_stops), siblings):
+        add_sibling(cursor, sibling)
     if cursor.needs_file_keys:
         cursor.file_keys = find_file_keys(sequence, iterate_siblings(sequence), cursor.pairs, previous_keys)
 
@@ -83,10 +91,46 @@ def add_column(cursor: Cursor, sequence: Sequence) -> None:
     indexes = np.array([index for index, _ in pairs])
     values = sequence.read_values(range(indexes.min(), indexes.max() + 1))[indexes - indexes.min()]
     for axis_map in maps:
-        # The stop of the only step so far is not known yet.
-        is_carried = axis_map.side == STOP and bool(axis_map.samples) and sequence.table is not None
-        if is_carried or explains_edges(values, [step for _, step in pairs], axis_map):
+        steps, axis = [step for _, step in pairs], axis_map.axis
+        if explains_edges(values, steps, axis_map):
             cursor.add_column(Column(sequence, axis_map))
+        elif axis_map.side == START and not axis_map.samples:
+            boxes = np.array([step.box[axis] for step in steps], np.float64)
+            bits, scale = score_values(values, boxes, axis_map.space, axis)
+            if scale and bits >= MIN_SIBLING_BITS:
+                cursor.add_column(Column(sequence, AxisMap(axis_map.space, axis, known_scale=scale)))
+
+
+def add_stops(cursor: Cursor, sequence: Sequence) -> None:
+    """Add `sequence` if it holds the stops of a column's ranges, in the unit of their starts."""
+    index, edges = (
+        cursor.pairs[0][0],
+        {(other.axis_map.axis, other.axis_map.side) for other in cursor.columns},
+    )
+    indexes = sequence.clip_indexes(index, cursor.pairs[-1][0] + 2 * MIN_TEST_COUNT)[:-1]
+    if sequence.value_encoding.content is Content.NAME or indexes.start != index:
+        return
+    for column in cursor.columns.copy():
+        start_map, axis = column.axis_map, column.axis_map.axis
+        if (axis, STOP) in edges or column.rule:
+            continue
+        lengths = (sequence.read_values(indexes) - column.read_values(indexes)) * start_map.scale
+        granule = max(start_map.granule, start_map.space.tolerance)
+        if not (len(lengths) and (lengths > 0).all() and np.ptp(lengths) > granule):
+            continue
+        # The last step may be incomplete, and a mapping's readahead lengthens the others.
+        ratios = [
+            (step.box[axis][1] - step.box[axis][0]) / (lengths[other - index] + granule)
+            for other, step in cursor.pairs[:-1]
+            if other in indexes
+        ]
+        models = [other.axis_map for other in cursor.model_columns]
+        model = next((other for other in models if (other.axis, other.side) == (axis, STOP)), None)
+        if model and not ratios and start_map.length > get_quantile(lengths) / MAX_LENGTH_FACTOR:
+            return cursor.add_column(Column(sequence, model))
+        if ratios and 1 / MIN_LENGTH_RATIO < get_quantile(np.array(ratios)) < MIN_LENGTH_RATIO:
+            stop_map = AxisMap(start_map.space, axis, STOP, start_map.scale)
+            return cursor.add_column(Column(sequence, model or stop_map))
 
 
 def add_container(cursor: Cursor, container: Sequence) -> bool:
@@ -94,6 +138,7 @@ def add_container(cursor: Cursor, container: Sequence) -> bool:
     sequence = cursor.columns[0].sequence
     if aligned := align_sequence(container, sequence):
         add_column(cursor, aligned)
+        add_stops(cursor, aligned)
         if cursor.needs_file_keys:
             cursor.file_keys = find_file_keys(sequence, [aligned], cursor.pairs, None)
     return container.encoding.content is not Content.NAME and add_table(cursor, container)
