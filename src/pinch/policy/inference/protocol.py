@@ -29,6 +29,7 @@ FRAME_HEADER = struct.Struct("<II")
 MAX_MESSAGE_BYTES = 1 << 20
 MAX_READ_BYTES = 8 * BLOCK_BYTES
 MAX_FORECAST_EXTENTS = 1024
+NO_STREAM = -1  # That of a forecast whose reader has not begun.
 
 HDF5_SUFFIXES = (".h5", ".hdf5", ".hdf", ".he5", ".nwb", ".mat", ".nc", ".h5ad", ".nix", ".snirf", ".ims")
 TEXT_SUFFIXES = (".tsv", ".csv", ".txt")

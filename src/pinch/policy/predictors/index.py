@@ -8,7 +8,7 @@ from pinch.model.access import Access, Extent
 from pinch.model.digest import CHUNK_BYTES, count_blocks
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, File
 from pinch.policy.inference import source
-from pinch.policy.inference.protocol import PATH_ENCODING, Forecast
+from pinch.policy.inference.protocol import NO_STREAM, PATH_ENCODING, Forecast
 from pinch.policy.predictors.arbiter import Arbiter
 from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
 from pinch.policy.predictors.history import History, Run
@@ -142,6 +142,7 @@ class IndexPredictor:
         if (plan := self._plans.get(forecast.forecast_id)) in self._pending_extents:
             self._pending_extents[plan] += forecast.extents
             plan.prediction.stream = forecast.stream
+            plan.prediction.is_persistent = forecast.stream == NO_STREAM
             plan.prediction.min_reorder_count = max(plan.prediction.min_reorder_count, forecast.reorder_count)
             return
         if not forecast.extents:
@@ -159,7 +160,7 @@ class IndexPredictor:
                 if plan.prediction.source == source:
                     self._arbiter.cancel_plan(plan)
             return
-        extents, confident_count = self._skip_read_extents(forecast.extents), forecast.confident_count
+        extents, confident_count = self._skip_read_extents(forecast), forecast.confident_count
         blocks = sum(count_blocks(min(length, CHUNK_BYTES)) + 1 for _, _, length in extents[:confident_count])
         # A new group starts with little evidence, but a wrong guess costs less than the misses that test it.
         used_blocks = scheduler.statistics.get(source, SourceStatistics()).used_blocks
@@ -174,6 +175,7 @@ class IndexPredictor:
             min(blocks, MAX_INITIAL_BLOCKS * (1 + (source == "lookahead"))),
             is_exhaustive=True,
             stream=forecast.stream,
+            is_persistent=forecast.stream == NO_STREAM,
             is_confident=True,  # Being replaced early says nothing against a forecast.
             min_reorder_count=forecast.reorder_count,
             waste_penalty=CREDIT_PER_USED_BLOCK * forecast.used_share**2 / discount,
@@ -218,14 +220,14 @@ class IndexPredictor:
             plan.credit, max(required_blocks + confirmed_blocks * EXTRA_WINDOW_FRACTION, TRUSTED_BLOCKS)
         )
 
-    def _skip_read_extents(self, extents: list[source.Extent]) -> list[source.Extent]:
+    def _skip_read_extents(self, forecast: Forecast) -> list[source.Extent]:
         """Drop what the analysis has read while the forecast was computed, and mark it as predicted."""
-        head_count = 2 * len(self._queue) + 8
+        extents, head_count = forecast.extents, 2 * len(self._queue) + 8
         head = extents[:head_count]
         reached_index = 0
         reads = list(self._queue)
         for read_index, read in enumerate(reads):
-            if read.is_predicted is None:
+            if read.is_predicted is None or forecast.stream not in (None, read.stream):
                 continue
             # A library reads a node of its chunk index earlier than the forecast names it.
             stop = reached_index + (32 if read.length > MAX_METADATA_READ_BYTES else 4)

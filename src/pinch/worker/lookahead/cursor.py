@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from pinch.policy.inference.columns import Array
-from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
+from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, NO_STREAM, Forecast
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
 from pinch.worker.lookahead.file_keys import FileKeys
 from pinch.worker.lookahead.files import NameRule
@@ -269,12 +269,9 @@ class Cursor:
 
         With `has_rivals`, other readers follow other sequences, so their reads must not confirm this one.
         """
-        is_private = (
-            has_rivals
-            and len(self._positions) == 1
-            and not (self.is_pending or self.history.space.merges_threads)
-        )
-        stream = next(iter(self._positions)) if is_private else None
+        stream = None
+        if has_rivals and len(self._positions) == 1 and not self.history.space.merges_threads:
+            stream = NO_STREAM if self.is_pending else next(iter(self._positions))
         forecast = self._extend_forecast()
         if forecast is None and stream != self._forecast_stream and not self._is_outdated:
             forecast = Forecast(self.forecast_id, [], [], 0, 0, True)
@@ -310,7 +307,9 @@ class Cursor:
         if self._is_outdated:
             replaced_ids, self.forecast_id = [self.forecast_id], next(forecast_ids)
         self._forecast_indexes, self._is_outdated = range(span.start, stop), False
-        confident_count = len(span) + (MAX_HORIZON if self.is_repeated else CONFIDENT_STEP_COUNT)
+        confident_count = len(span) + (
+            MAX_HORIZON if self.is_repeated else CONFIDENT_STEP_COUNT * (1 + self.is_pending)
+        )
         extents_per_step = -(-len(extents) // max(len(ends), 1))
         reorder_count = (2 * extents_per_step + 2) + 2 * extents_per_step * len(span)
         return Forecast(

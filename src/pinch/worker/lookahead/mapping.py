@@ -20,6 +20,7 @@ MIN_ESTIMATE_COUNT = 4
 MIN_OBSERVED_COUNT = MIN_KNOWN_SCALE_COUNT = 6
 MIN_INTERPOLATED_COUNT = 12
 MAX_SLOPE_SAMPLE_COUNT = 32
+MAX_LENGTH_SPREAD = 4  # In pages.
 OUTLIER_SHARE = 0.05
 OUTLIER_ROUND_COUNT = 3
 ERROR_MULTIPLE = 3  # Interpolation errs the most in the largest gaps between samples.
@@ -168,6 +169,18 @@ class AxisMap:
         is_single = ~((distances > 0) & (distances < stops - starts))
         is_single[:-1] |= not is_single[:-1].any()
         is_single[-1] = False  # It may be incomplete.
+        lengths = stops - self.scale * values
+        low, high = (get_quantile(lengths[is_single], share) for share in (0.2, 0.8))
+        spread = MAX_LENGTH_SPREAD * self.space.tolerance
+        if (
+            self.space.is_bytes
+            and granule <= spread
+            and len(values) >= MIN_INTERPOLATED_COUNT
+            and high - low <= spread
+        ):
+            is_single &= (
+                lengths <= high + self.space.tolerance
+            )  # The steps have one length. The others include readahead.
         granule = math.gcd(get_granule(stops[is_single]), granule)
         self._stop = fit_edge(-centers[is_single], -stops[is_single], granule, self.space.miss_cost)
         self.length = get_quantile((stops - starts)[is_single])

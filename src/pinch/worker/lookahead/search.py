@@ -210,7 +210,7 @@ def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Itera
 
 
 def pair_containers(containers: list[Sequence], file_columns: list[Sequence]) -> list[Sequence]:
-    """Return sequences of unordered indexes, each with a table that its largest index nearly spans."""
+    """Return sequences of unordered indexes, each with a table of which its largest index spans much."""
     scored = []
     tables = sorted(containers + file_columns, key=lambda table: len(table.bounds))
     lengths = [len(table.bounds) for table in tables]
@@ -226,7 +226,7 @@ def pair_containers(containers: list[Sequence], file_columns: list[Sequence]) ->
         if not (indexes % 1 == 0).all() or indexes.min() < 0 or len(set(np.diff(head).tolist())) < 4:
             continue
         largest, weight = float(indexes.max()), math.log(len(sequence.bounds))
-        for table in tables[bisect_right(lengths, largest) : bisect_left(lengths, 2 * largest)][
+        for table in tables[bisect_right(lengths, largest) : bisect_left(lengths, 4 * largest)][
             :MAX_PAIR_COUNT
         ]:
             scored += [(largest / len(table.bounds) * weight, sequence, table)] * (table is not sequence)

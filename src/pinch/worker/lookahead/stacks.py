@@ -186,7 +186,7 @@ def read_loop_indexes(memory: ProcessMemory) -> LoopIndexes:
     """Return the position of each running `for` statement over a list, a tuple, an array or a range."""
     indexes = {}
     for address, layout in itertools.islice(iterate_objects(memory, True), MAX_OBJECT_COUNT):
-        if not layout.is_iterator:
+        if not layout.is_iterator or layout.size > max(RANGE_ITERATOR_BYTES):
             continue
         fields = [memory.load_word(address + offset) for offset in range(OB_SIZE, layout.size, WORD_BYTES)]
         if layout.size == INDEX_ITERATOR_BYTES and is_pointer(fields[1]) and 0 < fields[0] < 1 << 32:

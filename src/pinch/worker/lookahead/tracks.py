@@ -29,7 +29,7 @@ MAX_CURSOR_COUNT = 64
 MAX_AXIS_COUNT = 2  # That are searched. The others are found beside them.
 MAX_MISS_AGE = 48  # In steps. After that, other predictors are doing well without a cursor.
 RECORD_STEP_COUNT = FIRST_REFINEMENT_INTERVAL = 8
-LEAD_STEP_COUNT = 48  # How far before the end of an inner sequence the next one is forecast.
+LEAD_STEP_COUNT = 96  # How far before the end of an inner sequence the next one is forecast.
 EARLY_STEP_COUNTS = range(2, 12)  # Enough to suspect a loop, but maybe too few for a pattern.
 MIN_FOUND_COUNT = 3  # Restarts before an outer loop is sought.
 MAX_PENDING_COUNT = 3  # Besides one for each reader.
