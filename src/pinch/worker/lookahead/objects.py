@@ -60,7 +60,12 @@ class Type(NamedTuple):
 @functools.lru_cache(4096)
 def get_type(memory: ProcessMemory, address: int) -> Type | None:
     """Return None if no type object is at `address`."""
-    if not memory.load_word(memory.load_word(address + OB_TYPE) + TP_FLAGS) & IS_TYPE:
+    metatype = memory.load_word(address + OB_TYPE)
+    root_type = memory.load_word(metatype + OB_TYPE)  # Only `type` is its own type.
+    if not (
+        memory.load_word(metatype + TP_FLAGS) & IS_TYPE
+        and memory.load_word(root_type + OB_TYPE) == root_type != 0
+    ):
         return None
     size, item_bytes, flags = (
         memory.load_word(address + field) for field in (TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS)
