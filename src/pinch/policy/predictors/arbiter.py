@@ -25,6 +25,9 @@ MIN_FORECAST_ACCURACY = 0.5
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MAX_IDLE_REQUEST_COUNT = 4
 MIN_ECONOMICAL_ACCURACY = 0.4
+MAX_ACCURACY_RATIO = 0.6  # Of a wide guess to a plan that explains the same reads.
+DISPLACING_STREAK = 16
+UNNAMED_READ_FACTOR = 0.7  # Of a trace's credit, for each fetched read that it lacks.
 DUPLICATE_CHECK_INTERVAL = 16  # In reads.
 PROBATION_GROWTH = 0.25
 PROBATION_BLOCKS = 256  # A plan of a wasteful source grows normally once it has predicted this many.
@@ -62,8 +65,8 @@ class Arbiter:
         self._is_covered = coverage > 1 / 2
         plans: list[Plan] = []
         reliable_plans: list[Plan] = []
-        best, best_wasted_count = None, 0  # The most accurate plan that the reader follows.
-        minor_plans: list[Plan] = []  # They name less than half of the read's uncached blocks.
+        best, best_wasted_count, best_streak = None, 0, 0  # The most accurate plan that the reader follows.
+        is_replayed = False  # A trace names half of the read's uncached blocks.
         named = scheduler.find_plans(blocks.masks)
         for plan, streak in self._streaks.select_plans(
             access, named, blocks.uncached_count > 0, run_read_count
@@ -78,19 +81,20 @@ class Arbiter:
                 used_count, wasted_count, cached_balance = match
                 is_followed = streak >= MIN_STREAK and used_count and plan.has_explained_read
                 if is_followed and (best is None or plan.accuracy > best.accuracy):
-                    best, best_wasted_count = plan, wasted_count
+                    best, best_wasted_count, best_streak = plan, wasted_count, streak
                 self._credit_plan(plan, used_count, wasted_count, cached_balance, reliable_plans)
                 plans.append(plan)
-                minor_plans += [plan] * (2 * used_count < blocks.uncached_count)
+                is_replay = plan.prediction.priority == Priority.REPLAY
+                is_replayed |= is_replay and 2 * used_count >= blocks.uncached_count
                 reliable_plans += [plan] * is_reliable(plan)
         if best is not None:
             self._accounts.reward_plan(best, best_wasted_count, run_read_count > 1)
-            # A scan confirms every entry of any sparser trace, whose window is then far ahead of the reader.
-            for plan in minor_plans:
-                if plan.prediction.priority == Priority.REPLAY < best.prediction.priority:
-                    plan.credit /= 2
-            if blocks.is_absent and best.pinned_count < best.credit / 4:
-                self._cancel_partial_plans(plans, best)
+            if best_streak >= DISPLACING_STREAK and best.has_pinned_read and run_read_count == 1:
+                for plan in filter(is_wide_guess, plans):
+                    if plan.accuracy < MAX_ACCURACY_RATIO * best.accuracy:
+                        plan.credit = 0  # Its skipped blocks would delay those of `best`.
+        if blocks.needs_fetch and not is_replayed:
+            self._reduce_replay_credit()
         if blocks.needs_fetch and self._is_link_busy:
             self._cancel_unaffordable_plans()
         priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
@@ -162,14 +166,18 @@ class Arbiter:
     def cancel_plan(self, plan: Plan) -> None:
         self._scheduler.cancel_plan(plan)
 
-    def _cancel_partial_plans(self, plans: list[Plan], best: Plan) -> None:
-        """`best` has missed for lack of slots. Take those of plans that name only a part of what it names."""
-        for plan in plans:
-            is_partial = not plan.has_explained_read and plan.prediction.priority >= Priority.REPLAY
-            # The windows of page faults differ a little between two runs of one command.
-            is_rerun = plan.is_trusted and plan.prediction.knows_reuse and not plan.prediction.is_open_ended
-            if is_partial and not is_rerun and plan.pinned_count > max(best.pinned_count, PROVEN_BLOCKS):
-                self._scheduler.cancel_plan(plan)
+    def _reduce_replay_credit(self) -> None:
+        """A trace claims to name every read. Its own entries do not refute it, since a scan confirms any."""
+        scheduler = self._scheduler
+        for plan in scheduler.plans:
+            prediction = plan.prediction
+            if (
+                prediction.knows_reuse
+                and prediction.is_exhaustive
+                and self._plans.get(prediction.key) is plan
+            ):
+                plan.credit *= UNNAMED_READ_FACTOR ** (1 / scheduler.stream_count)
+                scheduler.unpin_window(plan, int(plan.credit))
 
     def _cancel_unaffordable_plans(self) -> None:
         """Overlapping misses are cheap, and queue behind the blocks that a wide plan wastes."""

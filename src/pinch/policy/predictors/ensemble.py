@@ -93,6 +93,7 @@ class Ensemble:
             history.extend_run(access.file, access.offset, access.length)
             return
         history.add_access(access)
+        history.visits[0].needs_fetch |= blocks.needs_fetch
         read = arbiter.score_plans(access, blocks, history.run.access_count)
         for release in self._density.regions.propose_releases():
             arbiter.accept_proposal(release)

@@ -54,6 +54,7 @@ class Visit:
     end: int
     stream: int
     family: Family
+    needs_fetch: bool = False  # One of its blocks came from the network for it.
 
     @property
     def is_whole_file(self) -> bool:

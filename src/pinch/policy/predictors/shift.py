@@ -179,7 +179,9 @@ class ShiftPredictor:
         """Search the reader's visits, those of its file and of its family, and those of all readers."""
         history, family = self._history, get_family(visits[0].file.path)
         family_visits = [visit for visit in visits if visit.family == family]
-        views = {len(view): view for view in (visits, family_visits, file_visits)}
+        # Between two frames, a library may read the next entry of a cached directory, at another stride.
+        fetched_visits = [visit for visit in file_visits if visit.needs_fetch]
+        views = {len(view): view for view in (visits, family_visits, file_visits, fetched_visits)}
         best = max(
             filter(None, map(find_rounds, views.values())),
             key=lambda rounds: rounds.match_count,

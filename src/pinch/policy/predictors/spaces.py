@@ -17,6 +17,7 @@ from pinch.policy.predictors.paths import get_family
 MAX_SAMPLE_COUNT = 64
 MARGIN_SHARE = 1 / 4  # Of a region, on each side of its reads.
 NEAR_BLOCKS = 2 * BLOCKS_PER_CHUNK
+INTERLEAVED_COUNT = 3  # The arrays of one file that a loop may sweep in turn.
 
 
 @dataclass(slots=True, eq=False)
@@ -33,14 +34,12 @@ class Space:
     retained: dict[int, Retention] = field(default_factory=dict)  # By unit.
 
     def add_sample(self, access: Access) -> bool:
-        """Return whether the read is near the last one, or near the last of its stream."""
+        """Return whether the read is near the last one, or near one of the last of its stream."""
         self.file = file = access.file
         position = file.ordinal if self.is_family else access.offset / CHUNK_BYTES
         own = (sample for sample in reversed(self.samples) if sample[1] == access.stream)
-        is_near = any(
-            abs(position - other) * self.unit_blocks <= NEAR_BLOCKS
-            for other, _ in (*itertools.islice(own, 1), *itertools.islice(reversed(self.samples), 1))
-        )
+        others = *itertools.islice(own, INTERLEAVED_COUNT), *itertools.islice(reversed(self.samples), 1)
+        is_near = any(abs(position - other) * self.unit_blocks <= NEAR_BLOCKS for other, _ in others)
         self.sample_count += 1
         self.samples.append((position, access.stream))
         if self.is_family:

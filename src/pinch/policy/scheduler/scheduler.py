@@ -50,6 +50,7 @@ class Scheduler:
         self.cache, self.plans, self.statistics = tracker.cache, tracker.plans, tracker.statistics
         self.find_plans, self.match_plan = tracker.find_plans, tracker.match_plan
         self.cancel_plan, self.is_wasteful = tracker.cancel_plan, tracker.is_wasteful
+        self.unpin_window = tracker.unpin_window
         self.request_blocks, self.release_request = self._demands.add_request, self._demands.release_request
         self.retain_chunk, self.release_chunk = self._retentions.retain_chunk, self._retentions.release_chunk
         self.truncate_disk, self.list_next_ranges = self.cache.truncate_disk, tracker.list_next_ranges

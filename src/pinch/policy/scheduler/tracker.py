@@ -255,11 +255,12 @@ class PlanTracker:
                 self.unpin_window(plan)
 
     def shorten_windows(self, plan: Plan, count: float) -> None:
-        """Free up to `count` slots for `plan`, from the ends of larger windows with an older last match."""
+        """Free up to `count` slots for `plan`, from larger windows that do not hold its last read."""
         for other in sorted(self.plans, key=lambda other: other.last_access_index):
-            if other.last_access_index >= plan.last_access_index or count <= 0:
+            if other.last_access_index > plan.last_access_index or count <= 0:
                 return
-            if other.is_trusted and other.prediction.priority <= plan.prediction.priority:
+            is_current = other.last_access_index == plan.last_access_index and other.has_explained_read
+            if is_current or (other.is_trusted and other.prediction.priority <= plan.prediction.priority):
                 continue
             pinned_count = other.pinned_count
             if (taken_count := min(count, (pinned_count - plan.pinned_count) // 2)) >= BATCH_BLOCKS:

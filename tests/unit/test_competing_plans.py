@@ -1,0 +1,61 @@
+"""On a small worker, the plan that explains the reads gets the slots and the link."""
+
+import random
+
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read, create_manifest
+
+KIB, MIB = 1 << 10, 1 << 20
+CHUNK_PATHS = [[b"volume/c/%d/%d" % (row, column) for column in range(14)] for row in range(100)]
+MANIFEST = create_manifest(
+    {b"a.bin": 400 * MIB, b"other/b.dat": 400 * MIB}
+    | {path: 400 * KIB for row in CHUNK_PATHS for path in row}
+)
+
+
+def create_simulation(*earlier_runs):
+    budget = divide_budget(128 * MIB, 32 * MIB)
+    simulation = Simulation(MANIFEST, budget, PROFILES["wan"], earlier_runs, bool(earlier_runs))
+    simulation.scheduler.link.min_round_trip_seconds, simulation.scheduler.link.is_cluster_quiet = 0.02, True
+    return simulation
+
+
+def create_scan(path, size):
+    return [Read(path, offset, MIB, 0.002) for offset in range(0, size, MIB)]
+
+
+def test_scan_takes_slots_from_the_window_that_its_reader_has_left():
+    simulation = create_simulation()
+    simulation.run([*create_scan(b"a.bin", 60 * MIB), *create_scan(b"other/b.dat", 4 * MIB)])
+    assert max(simulation.scheduler.plans, key=lambda plan: plan.last_access_index).pinned_count >= 48
+
+
+def test_wrong_trace_of_the_same_command_adds_little_time():
+    columns = [
+        Read(path, 0, 400 * KIB, 0.005) for column in zip(*CHUNK_PATHS, strict=True) for path in column
+    ]
+    rows = [
+        Read(path, 0, 400 * KIB, 0.005) for row in random.Random(0).sample(CHUNK_PATHS, 40) for path in row
+    ]
+    expected = create_simulation().run(rows)
+    result = create_simulation(create_simulation().run(columns)).run(rows)
+    assert result.stall_seconds < expected.stall_seconds + 0.1 * expected.compute_seconds
+
+
+def test_stride_is_found_between_the_reads_of_a_cached_directory():
+    """As in a TIFF file whose pages are listed at its end."""
+    reads = []
+    for index in range(300):
+        reads.append(Read(b"a.bin", 399 * MIB + 1068 * index, 4 * KIB, 0.003))
+        reads.append(Read(b"a.bin", 8 + 768 * KIB * index, 128 * KIB, 0))
+    result = create_simulation().run(reads)
+    assert result.fetched_blocks < 1.5 * result.distinct_blocks
+    assert result.miss_count < 20
+
+
+def test_sparse_sweeps_of_two_arrays_in_one_file_are_streamed():
+    rows = sorted(random.Random(0).sample(range(1500), 300))
+    reads = [Read(b"a.bin", start + row * 50_000, 50_000, 0.002) for row in rows for start in (0, 200 * MIB)]
+    assert create_simulation().run(reads).miss_count < len(reads) / 10
