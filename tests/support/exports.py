@@ -5,7 +5,7 @@ from pinch.tools.datasets.directory import create_selection
 from pinch.tools.datasets.export import export_selection
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 
 
 def describe_tree(directory):
@@ -32,7 +32,7 @@ def export_version(
     async def export(metadata):
         async with open_fetcher(metadata, label, 60) as fetcher:
             selection = await create_selection(VersionTree(fetcher), path, exclude, bytes(destination))
-            pool = ProcessPool(cluster.config, metadata, process_count)
+            pool = BatchProcessPool(cluster.config, metadata, process_count)
             return await export_selection(pool, selection, deletes, report_progress)
 
     return call_cluster(export, cluster.config)

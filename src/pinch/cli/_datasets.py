@@ -16,7 +16,7 @@ from pinch.common.transport.client import MetadataClient
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.datasets.fetcher import ChunkFetcher, open_fetcher
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.process_pool import ProcessPool, get_default_process_count
+from pinch.tools.process_pool import BatchProcessPool, get_default_process_count
 from pinch.tools.publisher.options import DEFAULT_TIMEOUT_SECONDS
 from pinch.tools.publisher.transfer import ProgressCallback
 from pinch.worker.ipc.enclosing_run import PinnedReference, find_enclosing_run
@@ -71,7 +71,7 @@ async def open_pinned_version(
 
 
 def call_with_version(
-    function: Callable[[ProcessPool, VersionTree], Awaitable[T]],
+    function: Callable[[BatchProcessPool, VersionTree], Awaitable[T]],
     reference: str,
     timeout_seconds: float,
     process_count: int | None = None,
@@ -81,7 +81,7 @@ def call_with_version(
     interrupt_on_sigterm()
 
     async def call_function(metadata: MetadataClient) -> T:
-        pool = ProcessPool(config, metadata, process_count or get_default_process_count())
+        pool = BatchProcessPool(config, metadata, process_count or get_default_process_count())
         async with open_pinned_version(metadata, pinned, timeout_seconds) as fetcher:
             return await function(pool, VersionTree(fetcher))
 

@@ -13,7 +13,7 @@ from pinch.model.manifest import Entry
 from pinch.model.names import normalize_path
 from pinch.tools.datasets.diff import ChangeKind, iterate_changes
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
 
 
@@ -45,7 +45,7 @@ def command(
     counts = dict.fromkeys(get_args(ChangeKind), 0)
     printer = RecordPrinter("changes", as_json)
 
-    async def print_changes(pool: ProcessPool, old_tree: VersionTree) -> None:
+    async def print_changes(pool: BatchProcessPool, old_tree: VersionTree) -> None:
         pinned = find_enclosing_run().pin_reference(new_reference, pool.config)
         async with open_pinned_version(pool.metadata, pinned, timeout) as fetcher:
             changes = iterate_changes(old_tree, VersionTree(fetcher), normalize_path(path))

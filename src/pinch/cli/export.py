@@ -25,7 +25,7 @@ from pinch.tools.datasets.bucket_export import export_to_bucket
 from pinch.tools.datasets.directory import create_selection
 from pinch.tools.datasets.export import export_selection
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 
 
 @click.command()
@@ -66,7 +66,7 @@ def command(
     reference, path = parse_location(location)
     started_at = time.monotonic()
 
-    async def export_version(pool: ProcessPool, tree: VersionTree) -> None:
+    async def export_version(pool: BatchProcessPool, tree: VersionTree) -> None:
         with show_progress() as report_progress:
             if is_bucket_url(directory):
                 target = await create_bucket_selection(tree, path, exclude, directory)

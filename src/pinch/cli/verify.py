@@ -25,8 +25,8 @@ from pinch.model.manifest import join_path
 from pinch.model.names import format_size, parse_location
 from pinch.tools.datasets.bucket import BucketSelection, compare_bucket, create_bucket_selection
 from pinch.tools.datasets.directory import (
+    ExportScope,
     FileState,
-    Selection,
     check_exclusions,
     compare_directory,
     convert_os_errors,
@@ -35,7 +35,7 @@ from pinch.tools.datasets.directory import (
 from pinch.tools.datasets.extra_paths import iterate_extra_paths, list_mount_points
 from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, OutputError, list_partial_paths
 from pinch.tools.publisher.exclusions import Exclusions, iterate_ancestors
 from pinch.tools.publisher.path_filter import is_git_repository
@@ -43,15 +43,15 @@ from pinch.tools.publisher.transfer import ProgressCallback
 from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 
 
-class Outcome(NamedTuple):
+class CheckResult(NamedTuple):
     exit_status: int
     message: str
     fields: dict[str, object]  # For --json.
 
 
 async def print_bad_replicas(
-    root: bytes, exclusions: Exclusions, printer: RecordPrinter, pool: ProcessPool, tree: VersionTree
-) -> Outcome:
+    root: bytes, exclusions: Exclusions, printer: RecordPrinter, pool: BatchProcessPool, tree: VersionTree
+) -> CheckResult:
     counts = dict.fromkeys(get_args(ProblemKind), 0)
 
     def print_problem(problem: Problem) -> None:
@@ -85,7 +85,7 @@ async def print_bad_replicas(
     if report.is_on_one_machine:
         message += "\npinch: the storage nodes are on one machine, which holds all replicas of every chunk"
     exit_status = os.EX_UNAVAILABLE if counts["lost"] or report.unchecked_nodes else int(any(counts.values()))
-    return Outcome(exit_status, message, {"version": label, "counts": counts, **report._asdict()})
+    return CheckResult(exit_status, message, {"version": label, "counts": counts, **report._asdict()})
 
 
 # It gets a path, and its state, which is None for what a publish skips.
@@ -93,7 +93,10 @@ DifferenceCallback = Callable[[bytes, FileState | None], None]
 
 
 async def find_directory_differences(
-    pool: ProcessPool, selection: Selection, record: DifferenceCallback, report_progress: ProgressCallback
+    pool: BatchProcessPool,
+    selection: ExportScope,
+    record: DifferenceCallback,
+    report_progress: ProgressCallback,
 ) -> None:
     mount_points = list_mount_points(selection.directory.path)
 
@@ -121,7 +124,10 @@ async def find_directory_differences(
 
 
 async def find_bucket_differences(
-    pool: ProcessPool, target: BucketSelection, record: DifferenceCallback, report_progress: ProgressCallback
+    pool: BatchProcessPool,
+    target: BucketSelection,
+    record: DifferenceCallback,
+    report_progress: ProgressCallback,
 ) -> None:
     repositories: set[bytes] = set()
     for object_path, state in sorted((await compare_bucket(pool, target, report_progress)).items()):
@@ -136,10 +142,10 @@ async def find_bucket_differences(
 
 async def print_differences(
     directory: str,
-    selection: Selection,
+    selection: ExportScope,
     printer: RecordPrinter,
     find_differences: Callable[[DifferenceCallback, ProgressCallback], Awaitable[None]],
-) -> Outcome:
+) -> CheckResult:
     counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
     skipped_repositories: list[bytes] = []
     tree = selection.tree
@@ -160,7 +166,7 @@ async def print_differences(
     is_equal = sum(counts.values()) == counts["metadata"]
     if skipped_repositories:
         click.echo(f"pinch: the version has no copy of {summarize_paths(skipped_repositories)}", err=True)
-    return Outcome(
+    return CheckResult(
         int(not is_equal),
         f"the content of {quote_path(os.fsencode(directory))} {'equals' if is_equal else 'differs from'} "
         f"{tree.version.label}: {', '.join(f'{count} {kind}' for kind, count in counts.items())}",
@@ -202,7 +208,7 @@ def command(
         raise UsageError("--skip-replicas needs a DIRECTORY: nothing else would be verified")
     printer = RecordPrinter("problems" if directory is None else "differences", as_json)
 
-    async def verify_version(pool: ProcessPool, tree: VersionTree) -> Outcome:
+    async def verify_version(pool: BatchProcessPool, tree: VersionTree) -> CheckResult:
         if directory is None:
             exclusions = Exclusions(exclude, base=root)
             await check_exclusions(tree, exclusions)
@@ -226,7 +232,7 @@ def command(
         if replicas.exit_status:
             message += f"\npinch: do not delete {quote_path(os.fsencode(directory))} until this check passes"
         exit_status = max(local.exit_status, replicas.exit_status)
-        return Outcome(exit_status, message, {**local.fields, "replicas": replicas.fields})
+        return CheckResult(exit_status, message, {**local.fields, "replicas": replicas.fields})
 
     outcome = call_with_version(verify_version, reference, timeout, processes)
     printer.print_summary(outcome.message, outcome.fields)

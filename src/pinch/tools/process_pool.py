@@ -45,7 +45,7 @@ def get_default_process_count() -> int:
     return min(max(len(os.sched_getaffinity(0)), 4), 16, max(get_memory_limit() // PROCESS_MEMORY_BYTES, 1))
 
 
-class ProcessPool(NamedTuple):
+class BatchProcessPool(NamedTuple):
     config: ClientConfig
     metadata: MetadataClient
     max_process_count: int

@@ -6,9 +6,9 @@ from functools import partial
 from typing import NamedTuple
 
 from pinch.common.transport.client import MetadataClient
-from pinch.tools.datasets.directory import FileState, Selection, create_selection, is_data_equal
+from pinch.tools.datasets.directory import ExportScope, FileState, create_selection, is_data_equal
 from pinch.tools.datasets.tree import VersionPiece, VersionTree
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.tools.publisher.batches import create_batches
 from pinch.tools.publisher.bookkeeping import is_partial_file
 from pinch.tools.publisher.exclusions import iterate_ancestors
@@ -21,7 +21,7 @@ BATCH_REQUEST_COUNT = 128
 
 
 class BucketSelection(NamedTuple):
-    selection: Selection
+    selection: ExportScope
     bucket: Bucket
     objects: dict[bytes, SourceFile]  # As listed before the comparison.
 
@@ -57,7 +57,7 @@ async def create_bucket_selection(
 
 
 async def compare_bucket(
-    pool: ProcessPool, target: BucketSelection, report_progress: ProgressCallback
+    pool: BatchProcessPool, target: BucketSelection, report_progress: ProgressCallback
 ) -> dict[bytes, FileState]:
     """Return the state of each object that is expected or listed, and not excluded, by its path.
 

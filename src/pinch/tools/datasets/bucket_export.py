@@ -19,9 +19,9 @@ from pinch.tools.datasets.bucket import BATCH_REQUEST_COUNT, BucketSelection, co
 from pinch.tools.datasets.directory import FileState
 from pinch.tools.datasets.export import ExportResult
 from pinch.tools.datasets.export_plan import refuse_differing_paths, refuse_paths
-from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.fetcher import ChunkFetcher, ReaderRegistration
 from pinch.tools.datasets.tree import VersionPiece
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.tools.publisher.batches import create_batches
 from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME
 from pinch.tools.publisher.exclusions import iterate_ancestors
@@ -48,7 +48,7 @@ class Part(NamedTuple):
 
 
 async def export_to_bucket(
-    pool: ProcessPool, target: BucketSelection, allows_deletion: bool, report_progress: ProgressCallback
+    pool: BatchProcessPool, target: BucketSelection, allows_deletion: bool, report_progress: ProgressCallback
 ) -> ExportResult:
     """If the selection is one file, the other objects are no part of the destination."""
     selection, bucket = target.selection, target.bucket
@@ -121,7 +121,7 @@ class _Upload:
         self._done_bytes = 0
         self._open_uploads: dict[bytes, tuple[str, list[str]]] = {}  # The ID, and the ETags of its parts.
 
-    async def write_objects(self, pool: ProcessPool) -> None:
+    async def write_objects(self, pool: BatchProcessPool) -> None:
         bucket = self._target.bucket
         create_handler = partial(_create_uploader, self._target.selection.tree.fetcher.registration, bucket)
         try:
@@ -171,7 +171,7 @@ class _Upload:
 
 
 def _create_uploader(
-    registration: Registration, bucket: Bucket, metadata: MetadataClient
+    registration: ReaderRegistration, bucket: Bucket, metadata: MetadataClient
 ) -> Callable[[list[Part]], Awaitable[list[str]]]:
     fetcher = ChunkFetcher(metadata, registration)
 

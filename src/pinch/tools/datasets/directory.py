@@ -13,9 +13,9 @@ from pinch.common.errors import PinchError
 from pinch.common.transport.client import MetadataClient
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import join_path, parse_entry_key
-from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
+from pinch.tools.datasets.symlinks import LinkOrigin, iterate_contained_pieces
 from pinch.tools.datasets.tree import VersionPiece, VersionTree, create_entry_ranges
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.tools.publisher.batches import create_batches
 from pinch.tools.publisher.exclusions import Exclusions, iterate_ancestors
 from pinch.tools.publisher.transfer import ProgressCallback
@@ -43,7 +43,7 @@ class LocalDirectory(NamedTuple):
         )
 
 
-class Selection(NamedTuple):
+class ExportScope(NamedTuple):
     """The part of a version at and below `root`, and where it is on this machine."""
 
     tree: VersionTree
@@ -59,7 +59,7 @@ class Selection(NamedTuple):
         return self.root == self.directory.base
 
     def iterate_pieces(self) -> AsyncIterator[VersionPiece]:
-        origin = Origin(self.source_root, self.root)
+        origin = LinkOrigin(self.source_root, self.root)
         return iterate_contained_pieces(self.tree, origin, self.exclusions.is_excluded, self.keeps_symlinks)
 
 
@@ -70,7 +70,7 @@ async def create_selection(
     directory: bytes,
     follows_symlinks: bool = False,
     object_paths: Collection[bytes] | None = None,
-) -> Selection:
+) -> ExportScope:
     """If `root` is a file, it corresponds to the file of that name in `directory`.
 
     With `object_paths`, `directory` is the URL of a bucket's prefix, below which they are.
@@ -91,7 +91,7 @@ async def create_selection(
                 exclusions.is_excluded(join_path(base, ancestor))
     await check_exclusions(tree, exclusions)
     size = entry.size if root else tree.version.size
-    return Selection(
+    return ExportScope(
         tree, root, exclusions, LocalDirectory(directory, base), size, source_root, object_paths is None
     )
 
@@ -139,7 +139,7 @@ def is_link_equal(local_path: bytes, target: bytes, allows_other_text: bool) -> 
 
 
 async def compare_pieces(
-    pool: ProcessPool,
+    pool: BatchProcessPool,
     pieces: AsyncIterator[VersionPiece],
     directory: LocalDirectory,
     follows_symlinks: bool,
@@ -164,8 +164,8 @@ async def compare_pieces(
 
 
 async def compare_directory(
-    pool: ProcessPool,
-    selection: Selection,
+    pool: BatchProcessPool,
+    selection: ExportScope,
     follows_symlinks: bool,
     record_state: Callable[[bytes, FileState], None],
     report_progress: ProgressCallback,

@@ -23,12 +23,12 @@ from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry
 from pinch.tools.datasets.destination import DestinationSynchronizer, lock_destination
-from pinch.tools.datasets.directory import FileState, Selection, convert_os_errors, is_piece_equal
+from pinch.tools.datasets.directory import ExportScope, FileState, convert_os_errors, is_piece_equal
 from pinch.tools.datasets.export_plan import ExportPlan, plan_export
-from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.fetcher import ChunkFetcher, ReaderRegistration
 from pinch.tools.datasets.permissions import can_set_attributes
 from pinch.tools.datasets.tree import VersionPiece
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.tools.publisher.batches import create_batches
 from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME
 from pinch.tools.publisher.transfer import ProgressCallback
@@ -59,7 +59,7 @@ class Download(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 async def export_selection(
-    pool: ProcessPool, selection: Selection, allows_deletion: bool, report_progress: ProgressCallback
+    pool: BatchProcessPool, selection: ExportScope, allows_deletion: bool, report_progress: ProgressCallback
 ) -> ExportResult:
     """If `selection` is one file, the other paths in its local directory are no part of the destination."""
     destination = selection.directory.path
@@ -75,7 +75,11 @@ async def export_selection(
 
 class _Export:
     def __init__(
-        self, pool: ProcessPool, selection: Selection, plan: ExportPlan, report_progress: ProgressCallback
+        self,
+        pool: BatchProcessPool,
+        selection: ExportScope,
+        plan: ExportPlan,
+        report_progress: ProgressCallback,
     ) -> None:
         self.result = ExportResult(
             replaced_count=plan.replaced_count, removed_count=len(plan.removed_paths) - plan.replaced_count
@@ -240,7 +244,7 @@ def _make_writable(directory: bytes) -> int | None:
 
 
 def _create_downloader(
-    registration: Registration, destination: bytes, metadata: MetadataClient
+    registration: ReaderRegistration, destination: bytes, metadata: MetadataClient
 ) -> Callable[[list[Download]], Awaitable[int]]:
     fetcher = ChunkFetcher(metadata, registration)
     synchronizer = DestinationSynchronizer(destination)

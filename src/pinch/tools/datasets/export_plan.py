@@ -7,10 +7,10 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from pinch.common.transport.status import ConflictError
-from pinch.tools.datasets.directory import FileState, Selection, compare_directory, convert_os_errors
+from pinch.tools.datasets.directory import ExportScope, FileState, compare_directory, convert_os_errors
 from pinch.tools.datasets.extra_paths import find_protected_path, iterate_extra_paths, list_mount_points
 from pinch.tools.datasets.permissions import can_set_attributes, list_obstacles
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.tools.publisher.bookkeeping import is_partial_file
 from pinch.tools.publisher.transfer import ProgressCallback
 
@@ -29,7 +29,7 @@ class ExportPlan:
 
 
 async def plan_export(
-    pool: ProcessPool, selection: Selection, allows_deletion: bool, report_progress: ProgressCallback
+    pool: BatchProcessPool, selection: ExportScope, allows_deletion: bool, report_progress: ProgressCallback
 ) -> ExportPlan:
     """Raise ConflictError unless the plan makes the destination exactly `selection`."""
     plan, destination, label = ExportPlan(), selection.directory.path, selection.tree.version.label

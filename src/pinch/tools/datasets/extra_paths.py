@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 import psutil
 
 from pinch.model.manifest import join_path
-from pinch.tools.datasets.directory import Selection, convert_os_errors
+from pinch.tools.datasets.directory import ExportScope, convert_os_errors
 from pinch.tools.publisher.bookkeeping import (
     CLUSTER_SIGNATURES,
     OVERLAY_NAME,
@@ -27,7 +27,7 @@ def list_mount_points(directory: bytes) -> set[bytes]:
 
 
 def iterate_extra_paths(
-    selection: Selection, root: bytes, mount_points: Collection[bytes]
+    selection: ExportScope, root: bytes, mount_points: Collection[bytes]
 ) -> Iterator[bytes]:
     """Yield the local paths at and below `root` that are not excluded and contain nothing that is.
 

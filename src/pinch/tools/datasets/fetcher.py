@@ -23,7 +23,7 @@ MAP_REFRESH_SECONDS = 0.5
 IDLE_SECONDS = 1
 
 
-class Registration(NamedTuple):
+class ReaderRegistration(NamedTuple):
     """A registered run, which keeps its version from being deleted."""
 
     admission: Admission
@@ -67,7 +67,7 @@ class _ChunkReceiver:
 class ChunkFetcher:
     """The origin of transfers that the agent's fetcher carries out, in this process."""
 
-    def __init__(self, metadata: MetadataClient, registration: Registration) -> None:
+    def __init__(self, metadata: MetadataClient, registration: ReaderRegistration) -> None:
         self.registration = registration
         self.version = registration.admission.version
         self.dataset_id = self.version.dataset_id
@@ -163,7 +163,7 @@ async def open_fetcher(
         "POST", "/v1/runs", request, retry_seconds=timeout_seconds, waits_for_start=True
     )
     fetcher = ChunkFetcher(
-        metadata, Registration(decode_message(body, Admission), request.run_id, timeout_seconds)
+        metadata, ReaderRegistration(decode_message(body, Admission), request.run_id, timeout_seconds)
     )
     try:
         yield fetcher

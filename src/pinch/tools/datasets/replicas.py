@@ -16,7 +16,7 @@ from pinch.model.ownership import Member, Placement
 from pinch.model.topology import count_machines
 from pinch.server.storage.client import ChunkClient, fetch_placement, split_into_batches
 from pinch.tools.datasets.fetcher import ChunkFetcher
-from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
+from pinch.tools.datasets.symlinks import LinkOrigin, iterate_contained_pieces
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.spool import ChunkTable, open_spool
 from pinch.tools.publisher.transfer import ProgressCallback
@@ -50,7 +50,7 @@ async def verify_replicas(
     record_problem: Callable[[Problem], None],
     report_progress: ProgressCallback,
 ) -> ReplicaReport:
-    selection = Origin((await tree.resolve_file(root)).path, root)
+    selection = LinkOrigin((await tree.resolve_file(root)).path, root)
     report_progress("reading the manifest", 0, 0)
     with open_spool() as database:
         chunks = ChunkTable(database)

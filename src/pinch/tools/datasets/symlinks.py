@@ -19,7 +19,7 @@ from pinch.tools.datasets.tree import VersionPiece, VersionTree
 from pinch.tools.publisher.exclusions import iterate_ancestors
 
 
-class Origin(NamedTuple):
+class LinkOrigin(NamedTuple):
     """The version's `source_path` is copied to `path`."""
 
     source_path: bytes
@@ -35,7 +35,7 @@ def is_within(path: bytes, directory: bytes) -> bool:
 
 
 async def iterate_contained_pieces(
-    tree: VersionTree, root: Origin, is_excluded: Callable[[bytes], bool], keeps_symlinks: bool = True
+    tree: VersionTree, root: LinkOrigin, is_excluded: Callable[[bytes], bool], keeps_symlinks: bool = True
 ) -> AsyncIterator[VersionPiece]:
     """Yield the pieces at and below `root.path`. A directory precedes its children, which are adjacent."""
     pending = deque([[root]])  # Each directory to copy, after the origins that contain it.
@@ -73,10 +73,10 @@ async def iterate_contained_pieces(
                 )
             else:
                 yield VersionPiece(path, target.entry, 0, 0, b"")
-                pending.append([*origins, Origin(target.path, path)])
+                pending.append([*origins, LinkOrigin(target.path, path)])
 
 
-def _is_excluded(is_excluded: Callable[[bytes], bool], origin: Origin, source_path: bytes) -> bool:
+def _is_excluded(is_excluded: Callable[[bytes], bool], origin: LinkOrigin, source_path: bytes) -> bool:
     """What is excluded under its own path is not copied under that of a link either."""
     return is_excluded(source_path) or (
         origin.path != origin.source_path and is_excluded(origin.translate_path(source_path))

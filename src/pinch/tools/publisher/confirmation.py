@@ -8,14 +8,18 @@ from pinch.model.protocol import Version
 from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 from pinch.tools.publisher.manifest_writer import ManifestWriter
 from pinch.tools.publisher.options import PublishOptions
-from pinch.tools.publisher.transfer import Transfer
+from pinch.tools.publisher.transfer import SourceTransfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.publisher.versions import VersionClient
 
 
 class ChunkConfirmer:
     def __init__(
-        self, transfer: Transfer, manifest: ManifestWriter, versions: VersionClient, options: PublishOptions
+        self,
+        transfer: SourceTransfer,
+        manifest: ManifestWriter,
+        versions: VersionClient,
+        options: PublishOptions,
     ) -> None:
         self.hashed_since = time.monotonic() if options.verifies_base else None
         self._transfer = transfer

@@ -30,9 +30,9 @@ from pinch.model.digest import ChunkReference, count_chunks
 from pinch.model.messages import CommitRequest, CommitResult
 from pinch.model.protocol import Admission, Version
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
-from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.fetcher import ChunkFetcher, ReaderRegistration
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.process_pool import ProcessPool, get_default_process_count
+from pinch.tools.process_pool import BatchProcessPool, get_default_process_count
 from pinch.tools.publisher.changes import ChangeSummary
 from pinch.tools.publisher.confirmation import ChunkConfirmer
 from pinch.tools.publisher.derivation import Derivation
@@ -45,7 +45,7 @@ from pinch.tools.publisher.publish_id import PublishIds
 from pinch.tools.publisher.registration import AttemptLog, RegistrationClient, get_registration_path
 from pinch.tools.publisher.source import PlaceholderError, PublishSource, list_placeholders
 from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
-from pinch.tools.publisher.transfer import Transfer
+from pinch.tools.publisher.transfer import SourceTransfer
 from pinch.tools.publisher.versions import VersionClient
 
 COMMIT_TIMEOUT_SECONDS_PER_PAGE = 0.01
@@ -97,7 +97,7 @@ def publish_source(
         process_count = 1 if source.is_sequential else options.process_count or get_default_process_count()
 
         async def publish_files(metadata: MetadataClient) -> PublishResult:
-            pool = ProcessPool(config, metadata, process_count)
+            pool = BatchProcessPool(config, metadata, process_count)
             client = RegistrationClient(metadata, dataset_name, reserved_id, options.timeout_seconds)
             await client.register_publish()
             result = await _Pipeline(
@@ -122,7 +122,9 @@ def publish_source(
 class _Pipeline:
     """Steps 2 to 5, for any kind of Draft."""
 
-    def __init__(self, publish_input: PublishInput, pool: ProcessPool, client: RegistrationClient) -> None:
+    def __init__(
+        self, publish_input: PublishInput, pool: BatchProcessPool, client: RegistrationClient
+    ) -> None:
         source, files, database, cache, options = publish_input
         self._options = options
         self._path_filter = source.path_filter
@@ -133,7 +135,7 @@ class _Pipeline:
             DraftContext(publish_input, self._versions, self._attempts, self._open_tree)
         )
         self._manifest = self._draft.manifest
-        self._transfer = Transfer(
+        self._transfer = SourceTransfer(
             pool,
             client.registration,
             source,
@@ -191,7 +193,7 @@ class _Pipeline:
         if self._fetcher is None:
             cluster_map = self._transfer.uploader.placement.cluster_map
             admission = Admission(version, self._client.registration.capability, cluster_map, b"", [])
-            registration = Registration(admission, "", self._options.timeout_seconds)
+            registration = ReaderRegistration(admission, "", self._options.timeout_seconds)
             self._fetcher = ChunkFetcher(self._versions.metadata, registration)
         self._fetcher.version = version  # Errors name it.
         return VersionTree(self._fetcher, version, self._manifest.pages.find_value)

@@ -14,7 +14,7 @@ from pinch.model.messages import Chunk, PublishRegistration
 from pinch.server.storage.client import split_into_batches
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.iteration import chain_items
-from pinch.tools.process_pool import ProcessPool
+from pinch.tools.process_pool import BatchProcessPool
 from pinch.tools.publisher.batches import (
     BatchResult,
     create_batch_uploader,
@@ -40,10 +40,10 @@ ProgressCallback = Callable[[str, int, int], None]
 """Receives the current step's name, the bytes processed and the total bytes."""
 
 
-class Transfer:
+class SourceTransfer:
     def __init__(
         self,
-        pool: ProcessPool,
+        pool: BatchProcessPool,
         registration: PublishRegistration,
         source: PublishSource,
         files: SourceFileTable,

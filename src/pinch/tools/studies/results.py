@@ -10,7 +10,7 @@ from pinch.common.transport.tasks import capture_error, run_for_each
 from pinch.model.protocol import Admission, Version
 from pinch.model.studies import Study
 from pinch.tools.cluster.administration import fetch_versions
-from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.fetcher import ChunkFetcher, ReaderRegistration
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.provenance import WriterRun, load_dependencies, load_writers
 from pinch.tools.publisher.stored_files import find_entries
@@ -30,7 +30,7 @@ def create_fetcher(
 ) -> ChunkFetcher:
     """Return a fetcher for any chunk of the study's dataset. Errors name `version`."""
     admission = Admission(version, study.capability, study.cluster_map, b"", [])
-    return ChunkFetcher(metadata, Registration(admission, "", timeout_seconds))
+    return ChunkFetcher(metadata, ReaderRegistration(admission, "", timeout_seconds))
 
 
 def open_pending_results(

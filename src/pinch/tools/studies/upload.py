@@ -18,11 +18,11 @@ from pinch.model.digest import ChunkReference
 from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
 from pinch.model.studies import Attempt
 from pinch.tools.cluster.administration import call_cluster
-from pinch.tools.process_pool import ProcessPool, get_default_process_count
+from pinch.tools.process_pool import BatchProcessPool, get_default_process_count
 from pinch.tools.publisher.digest_cache import DigestCache
 from pinch.tools.publisher.provenance import DEPENDENCIES_PREFIX, create_item
 from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
-from pinch.tools.publisher.transfer import Transfer
+from pinch.tools.publisher.transfer import SourceTransfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.saving.plan import SavePlan
 from pinch.tools.saving.preparation import check_source
@@ -93,8 +93,8 @@ def upload_results(
                 if early_registration
                 else await prepare_upload()
             )
-            transfer = Transfer(
-                ProcessPool(config, metadata, get_default_process_count()),
+            transfer = SourceTransfer(
+                BatchProcessPool(config, metadata, get_default_process_count()),
                 registration,
                 source,
                 files,
