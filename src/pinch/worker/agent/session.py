@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, cast
 from pinch.common.errors import FormatError, PinchError
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.connection import Connection
+from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.model.manifest import File, Manifest, PageMissingError
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import Admission, TraceSummary
@@ -172,6 +173,8 @@ class Session:
         if not services.settings.is_prefetch_enabled:
             return
         self.pages.start_prefetch()
+        if link.spare_blocks >= BLOCKS_PER_CHUNK:  # Most analyses start with a small file.
+            self.pages.preload_inline_data()
         # A run without a query reads one file. In a burst, padding would delay the other runs' reads.
         if (query := services.settings.trace_query) and not admission.is_burst:
             self.warmer = ConnectionWarmer(
