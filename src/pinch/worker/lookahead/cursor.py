@@ -371,7 +371,8 @@ class Cursor:
         )
         self._next_replacement_count = self.step_count + min(self.step_count // 8, CONFIDENT_STEP_COUNT) + 2
         for column in self.columns * refits:
-            column.axis_map.fit_samples()
+            if not column.axis_map.is_settled:
+                column.axis_map.fit_samples()
         old_bounds, old_section = self._bounds, self._section
         steps = [step for _, step in self.pairs[-SECTION_STEP_COUNT:]]
         self._section = steps[-1].box

@@ -147,8 +147,7 @@ class Lookahead:
         if (item := self._unconfirmed_cursor) and item[0].step_count > item[1]:
             self._unconfirmed_cursor = None
             self._budget.confirm_result()
-        has_new_step = any(track.needs_cursor for track in self._unchecked_tracks)
-        self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads), has_new_step)
+        self._budget.add_misses(miss_seconds * sum(read.is_missed for read in reads))
 
     def _add_visits(self, visits: Iterable[tuple[Space, Visit]]) -> None:
         explained_numbers: dict[int, int] = {}  # Of the last read in each stream.
@@ -177,8 +176,12 @@ class Lookahead:
     def advance_search(self) -> None:
         """Look for new misses where sequences are known to be, and then search for one slice of time."""
         start_time = self._get_cpu_seconds()
+        tracks = [track for track in self._unchecked_tracks if track.needs_cursor]
+        self._unchecked_tracks.clear()
         with contextlib.suppress(*self.ignored_errors):
-            self._check_misses()
+            self._check_misses(tracks)
+        if any(track.needs_cursor for track in tracks):
+            self._budget.add_unexplained_step()
         with contextlib.suppress(*self.ignored_errors):
             if self._budget.has_credit and self._refinement:
                 deadline = self._get_cpu_seconds() + SLICE_SECONDS
@@ -240,9 +243,7 @@ class Lookahead:
     def _list_suffixes(self) -> set[str]:
         return {get_suffix(track.history.steps[-1]) for track in self._missed_tracks if track.needs_names}
 
-    def _check_misses(self) -> None:
-        tracks = [track for track in self._unchecked_tracks if track.needs_cursor]
-        self._unchecked_tracks.clear()
+    def _check_misses(self, tracks: list[Track]) -> None:
         unsearched = (track for track in tracks if track.search_kind not in self._searched_kinds)
         if new_kinds := {track.search_kind for track in unsearched if track.can_search}:
             self._searched_kinds.extend(new_kinds)
@@ -392,7 +393,7 @@ class Lookahead:
     def _start_refinement(self, track: Track) -> None:
         """More steps tell sequences apart better, so attempts are repeated, at growing intervals."""
         if self._refinement is None and track.found_count >= track.next_outer_search_count:
-            track.next_outer_search_count = 4 * track.found_count
+            track.next_outer_search_count = 3 * track.found_count
             self._refinement = self._find_outer_loop(track)
         cursor, step_count = track.newest_cursor, track.history.step_count
         is_due = (

@@ -14,7 +14,6 @@ GROUP_LENGTH = 64  # Keys are read this many at a time.
 CACHED_GROUP_COUNT = 64
 MAX_KEY_COUNT = 4096
 MIN_PAIR_COUNT = 5
-MIN_RULE_PATH_COUNT = 2
 
 
 class FileKeys:
@@ -41,8 +40,12 @@ class FileKeys:
     def fit_rule(self) -> bool:
         """Return whether the keys are names from which the paths follow, so that no file need miss first."""
         texts, paths = [key for key in self.paths if isinstance(key, str)], list(self.paths.values())
-        cores = list_cores(paths, 1) if len(texts) == len(paths) >= MIN_RULE_PATH_COUNT else []
-        self.rule = next(filter(None, (find_name_rule(texts, paths, parts[0]) for parts in cores)), None)
+        if not texts or len(texts) < len(paths):
+            return False
+        cores = [parts[0] for parts in list_cores(paths, 1)] if len(paths) > 1 else []
+        if texts[0].endswith(paths[0]) or ("/" in texts[0] and paths[0].endswith(texts[0])):
+            cores.append(min(texts[0], paths[0], key=len))
+        self.rule = next(filter(None, (find_name_rule(texts, paths, core) for core in cores)), None)
         return self.rule is not None
 
     def add_path(self, index: int, path: str) -> bool:
@@ -90,12 +93,12 @@ def choose_file_keys(candidates: list[FileKeys], sequence: Sequence, pairs: Pair
     path_count = len({step.path for _, step in pairs})
     indexes = sequence.clip_indexes(pairs[0][0], pairs[0][0] + GROUP_LENGTH)
     best, best_count = None, len(indexes)  # A field without a repeated value predicts no file.
-    for candidate in candidates if path_count > 1 else ():
+    for candidate in candidates:
         candidate.paths, candidate.rule = {}, None
         if all(candidate.add_path(index, step.path) for index, step in pairs):
             if candidate.fit_rule():
                 return candidate
             key_count = len(set(map(candidate.get_key, indexes)))
-            if len(candidate.paths) == path_count and key_count < best_count:
+            if len(candidate.paths) == path_count > 1 and key_count < best_count:
                 best, best_count = candidate, key_count
     return best

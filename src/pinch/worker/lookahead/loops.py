@@ -10,7 +10,7 @@ import numpy as np
 
 from pinch.policy.inference.columns import Array, get_quantile
 from pinch.policy.inference.columns import Column as FileColumn
-from pinch.worker.lookahead.candidates import NAME_BITS, Candidate
+from pinch.worker.lookahead.candidates import NAME_BITS, SAME_ENCODING_BITS, Candidate
 from pinch.worker.lookahead.containers import MIN_LENGTH, iterate_containers
 from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Column, Cursor
 from pinch.worker.lookahead.files import find_name_rule, list_cores
@@ -46,7 +46,7 @@ def create_range_sequence(loop: Loop) -> Sequence:
 def list_loop_sequences(known_sequences: list[Sequence], loop: Loop) -> list[Sequence]:
     """Return what the loop iterates over, and the `known_sequences` that its index may select from."""
     if loop.step > 1:
-        return [create_range_sequence(loop)]
+        return [create_range_sequence(loop)] * (loop.stop >= loop.step)
     own, length = [], loop.stop
     if loop.owner_address:
         own = list(iterate_containers(loop.memory, [loop.owner_address], min_length=MIN_LOOP_LENGTH))
@@ -55,12 +55,19 @@ def list_loop_sequences(known_sequences: list[Sequence], loop: Loop) -> list[Seq
     return [*own, *(other for other in others if other.memory is loop.memory)][:MAX_SEQUENCE_COUNT]
 
 
-def iterate_alignments(loop: Loop, steps: list[Step]) -> Iterator[Pairs]:
-    """Yield the steps at whose misses the index was read, and the last steps with consecutive indexes."""
+def iterate_alignments(loop: Loop, steps: list[Step], width: int) -> Iterator[Pairs]:
+    """Yield the steps at whose misses the index was read, and the last steps with consecutive indexes.
+
+    Each iteration has `width` consecutive elements of the sequence.
+    """
     observed = [
         (step.loop_indexes[loop], rank) for rank, step in enumerate(steps) if loop in step.loop_indexes
     ]
     last_index, last_rank = observed[-1]
+    if width > 1:
+        for index in range(last_index * width, (last_index + 1) * width):
+            yield [*zip(range(index, -1, -1), steps[last_rank::-1], strict=False)][:MAX_PAIR_COUNT][::-1]
+        return
     pairs = [observed[-1]]
     for index, rank in reversed(observed[:-1]):
         # With more steps than iterations, the loop has restarted, or each iteration reads several ranges.
@@ -89,22 +96,32 @@ def match_loops(
     """`steps` are the last ones of one stream. `previous` has followed an earlier loop in such a space."""
     loops = next((step.loop_indexes for step in reversed(steps[-2:]) if step.loop_indexes), {})
     for loop in list(loops)[-MAX_LOOP_COUNT:]:
-        for pairs in iterate_alignments(loop, steps):
-            axis_candidates: dict[int, list[Candidate]] = {}
-            for sequence in list_sequences(loop):
-                if pairs[-1][0] + 1 >= sequence.bounds.stop:
-                    continue
-                if previous and (restart := match_restart(sequence, pairs, previous, space)):
-                    yield restart
-                elif len(pairs) > 1 and sequence.value_encoding.content is not Content.NAME:
-                    for candidate in match_values(sequence, pairs, steps, space):
-                        axis_candidates.setdefault(candidate.column.axis_map.axis, []).append(candidate)
-                elif len(pairs) > 1 and space.has_names:
-                    yield from match_texts(sequence, pairs, steps, space)
-            # The evidence of several axes adds up. The others' sequences are found beside the best one's.
-            best = [max(group, key=get_bits) for group in axis_candidates.values()]
-            if (bits := sum(map(get_bits, best))) >= MIN_BITS + len(best) - 1:
-                yield max(best, key=get_bits)._replace(bits=MIN_BITS + bits)
+        groups: dict[int, list[Sequence]] = {}
+        for sequence in (sequences := list_sequences(loop)):
+            groups.setdefault(len(sequence.bounds) // len(sequences[0].bounds), []).append(sequence)
+        for width in sorted(groups.keys() & range(1, MAX_LANE_COUNT + 1)):
+            for pairs in iterate_alignments(loop, steps, width):
+                yield from match_alignment(groups[width], pairs, steps, previous, space)
+
+
+def match_alignment(
+    sequences: list[Sequence], pairs: Pairs, steps: list[Step], previous: Cursor | None, space: Space
+) -> Iterator[Candidate]:
+    axis_candidates: dict[int, list[Candidate]] = {}
+    for sequence in sequences:
+        if pairs[-1][0] + 1 >= sequence.bounds.stop:
+            continue
+        if previous and (restart := match_restart(sequence, pairs, previous, space)):
+            yield restart
+        elif len(pairs) > 1 and sequence.value_encoding.content is not Content.NAME:
+            for candidate in match_values(sequence, pairs, steps, space):
+                axis_candidates.setdefault(candidate.column.axis_map.axis, []).append(candidate)
+        elif len(pairs) > 1 and space.has_names:
+            yield from match_texts(sequence, pairs, steps, space)
+    # The evidence of several axes adds up. The others' sequences are found beside the best one's.
+    best = [max(group, key=get_bits) for group in axis_candidates.values()]
+    if best and (bits := sum(map(get_bits, best))) >= MIN_BITS + len(best) - 1:
+        yield max(best, key=get_bits)._replace(bits=MIN_BITS + bits)
 
 
 def get_bits(candidate: Candidate) -> float:
@@ -124,7 +141,12 @@ def match_restart(sequence: Sequence, pairs: Pairs, previous: Cursor, space: Spa
     is_start |= bool(previous.list_preceding_pairs(column.sequence, pairs[-1:]))
     if not previous.is_ordered or count < 2 - is_start:
         return None
-    return Candidate(RESTART_BITS + count * previous.step_bits, column, pairs[-count:], previous.step_bits)
+    bits = (
+        RESTART_BITS
+        + count * previous.step_bits
+        + SAME_ENCODING_BITS * (sequence.stride == old_sequence.stride)
+    )
+    return Candidate(bits, column, pairs[-count:], previous.step_bits)
 
 
 def read_pair_values(read_values: Callable[[range], Array], pairs: Pairs) -> Array:

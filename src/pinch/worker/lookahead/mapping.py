@@ -21,6 +21,7 @@ MIN_OBSERVED_COUNT = MIN_KNOWN_SCALE_COUNT = 6
 MIN_INTERPOLATED_COUNT = 12
 MAX_SLOPE_SAMPLE_COUNT = 32
 MAX_LENGTH_SPREAD = 4  # In pages.
+SETTLED_SAMPLE_COUNT = 16
 OUTLIER_SHARE = 0.05
 OUTLIER_ROUND_COUNT = 3
 ERROR_MULTIPLE = 3  # Interpolation errs the most in the largest gaps between samples.
@@ -100,6 +101,14 @@ class AxisMap:
     @property
     def is_stale(self) -> bool:
         return 4 * self._unfitted_count >= len(self.samples)
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether a new fit is unlikely to change it."""
+        return (
+            not self.error
+            and SETTLED_SAMPLE_COUNT * self._unfitted_count < len(self.samples) - SETTLED_SAMPLE_COUNT
+        )
 
     def add_sample(self, sample: Sample) -> None:
         self.samples.append(sample)

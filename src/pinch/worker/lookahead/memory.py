@@ -116,6 +116,17 @@ class ProcessMemory:
         word: int = WORD.unpack_from(page, address % PAGE_BYTES)[0]
         return word
 
+    def load_pointers(self, addresses: range) -> list[int]:
+        """Return those of the few words at `addresses` that may be pointers."""
+        if not (addresses and is_pointer(addresses.start) and is_pointer(addresses[-1])):
+            return []
+        first_page, offset = divmod(addresses.start, PAGE_BYTES)
+        pages = [get_cached_page(self, index) for index in range(first_page, addresses[-1] // PAGE_BYTES + 1)]
+        words = memoryview(b"".join(pages))[offset:].cast("Q")[:: addresses.step // WORD_BYTES][
+            : len(addresses)
+        ]
+        return [word for word in words if MIN_ADDRESS <= word < MAX_ADDRESS and not word % WORD_BYTES]
+
     def load_words(self, addresses: Array) -> Array:
         """Like `load_word` for each element of an int64 array, reading each page once."""
         flat_addresses = addresses.ravel()

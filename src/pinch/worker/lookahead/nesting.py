@@ -142,15 +142,18 @@ def search_outer_loop(
         ):
             yield from iterate_object_columns(pointers)
 
+    # One forecast of the whole sequence is better than one for each slice.
+    may_be_slice, outer_loop = len(inner.bounds) <= MAX_SLICE_LENGTH, None
     for memory in memories:
         for group in (yield from list_object_groups(memory)):
-            containers = iterate_containers(memory, group, iterate_columns, has_dictionaries=True)
-            results = (
-                (match_pointers if other.encoding[:2] == (POINTER, Content.VALUE) else match_slices)(
-                    other, loops
-                )
-                for other in containers
-            )
-            yield (result := next(filter(None, results), None))
-            if result:
+            for other in iterate_containers(memory, group, iterate_columns, has_dictionaries=True):
+                if other.encoding[:2] == (POINTER, Content.VALUE):
+                    outer_loop = outer_loop or match_pointers(other, loops)
+                elif candidate := match_slices(other, loops):
+                    yield candidate
+                    return
+            if outer_loop and not may_be_slice:
+                yield outer_loop
                 return
+            yield None
+    yield outer_loop

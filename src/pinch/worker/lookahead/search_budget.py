@@ -10,7 +10,7 @@ RESULT_CREDIT_SECONDS = MAX_DEBT_SECONDS = 0.1
 FAILURE_SECONDS, FAILURE_SECONDS_WITH_STACKS = 1, 0.15
 MIN_SHARE = 1 / 32
 MAX_PASS_INTERVAL = 256  # In missed steps.
-EAGER_CHECK_COUNT, MAX_CHECK_INTERVAL = 8, 16
+EAGER_CHECK_COUNT, MAX_CHECK_INTERVAL = 16, 16
 
 
 class PassKind(Enum):
@@ -44,9 +44,11 @@ class SearchBudget:
         """Whether the searches that take a few milliseconds may run. Scans cannot spend their time."""
         return self._credit_seconds > -MAX_DEBT_SECONDS
 
-    def add_misses(self, seconds: float, has_new_step: bool) -> None:
+    def add_misses(self, seconds: float) -> None:
         self._add_credit(max(self._get_share(), MIN_SHARE) * seconds)
-        self._miss_count += has_new_step
+
+    def add_unexplained_step(self) -> None:
+        self._miss_count += 1
 
     def charge_time(self, seconds: float) -> None:
         self._credit_seconds -= seconds
@@ -63,6 +65,7 @@ class SearchBudget:
         """It has forecast a step. A library's record of its earlier reads matches too, but never does."""
         self._credit_seconds, self._failed_seconds = max(self._credit_seconds, RESULT_CREDIT_SECONDS), 0
         self._reset_passes()
+        self._next_pass_counts = dict.fromkeys(PassKind, 1 + self.has_stacks)
 
     def may_continue_pass(self, kind: PassKind) -> bool:
         return self.may_borrow if kind is PassKind.REACHABLE else self.has_credit

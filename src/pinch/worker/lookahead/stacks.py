@@ -6,7 +6,7 @@ conservative garbage collector, it takes every word that points to a live object
 
 import functools
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -89,10 +89,6 @@ def get_object_layout(memory: ProcessMemory, address: int) -> Layout | None:
     return get_layout(memory, memory.load_word(address + OB_TYPE)) if is_live else None
 
 
-def read_pointers(memory: ProcessMemory, addresses: Iterable[int]) -> list[int]:
-    return list(filter(is_pointer, map(memory.load_word, addresses)))
-
-
 def is_stack(memory: ProcessMemory, address: int) -> bool:
     """Whether the field datastack_chunk of a thread state is at `address`."""
     chunk, top, limit = (memory.load_word(address + index * WORD_BYTES) for index in range(3))
@@ -131,7 +127,7 @@ def list_roots(memory: ProcessMemory) -> list[int]:
         chunk, top = memory.load_word(stack), memory.load_word(stack + WORD_BYTES)
         for _ in range(MAX_CHUNK_COUNT):
             if 0 < top - chunk <= CHUNK_BYTES:
-                roots += read_pointers(memory, range(chunk + CHUNK_DATA, top, WORD_BYTES))
+                roots += memory.load_pointers(range(chunk + CHUNK_DATA, top, WORD_BYTES))
             chunk = memory.load_word(chunk)
             top = chunk + CHUNK_DATA + WORD_BYTES * memory.load_word(chunk + CHUNK_TOP) if chunk else 0
     return roots
@@ -142,20 +138,20 @@ def list_references(memory: ProcessMemory, address: int, layout: Layout) -> list
         start = address + layout.size if layout.kind is Kind.TUPLE else memory.load_word(address + OB_ITEM)
         count = memory.load_word(address + OB_SIZE)
         items = range(start, start + count * WORD_BYTES, WORD_BYTES)
-        return read_pointers(memory, items if count <= MAX_ITEM_COUNT else ())
+        return memory.load_pointers(items) if count <= MAX_ITEM_COUNT else []
     if layout.kind is Kind.DICT:
         _, values = list_dictionary_columns(memory, memory.load_word(address + MA_KEYS))
-        references = read_pointers(memory, values[-MAX_ENTRY_COUNT:])
+        references = memory.load_pointers(values[-MAX_ENTRY_COUNT:])
         storages = [memory.load_word(address + MA_KEYS + WORD_BYTES)]  # The values of shared keys.
     else:
         # The two words before an object are the garbage collector's links to unrelated objects.
-        references = read_pointers(memory, (address + offset for offset in layout.offsets if offset > 0))
+        references = memory.load_pointers(range(address + OB_SIZE, address + layout.offsets.stop, WORD_BYTES))
         preheader = range(address - PREHEADER_BYTES, address - 2 * WORD_BYTES, WORD_BYTES)
         storages = list(map(memory.load_word, preheader)) if layout.offsets.start < 0 else []
     for storage in filter(None, storages):
         storage += storage & 1  # Python 3.12 marks the pointer to the attributes by subtracting 1.
         attributes = range(storage, storage + MAX_ATTRIBUTE_COUNT * WORD_BYTES, WORD_BYTES)
-        references += [storage] if get_object_layout(memory, storage) else read_pointers(memory, attributes)
+        references += [storage] if get_object_layout(memory, storage) else memory.load_pointers(attributes)
     return references
 
 

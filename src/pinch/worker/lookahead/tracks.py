@@ -31,7 +31,7 @@ MAX_MISS_AGE = 48  # In steps. After that, other predictors are doing well witho
 RECORD_STEP_COUNT = FIRST_REFINEMENT_INTERVAL = 8
 LEAD_STEP_COUNT = 96  # How far before the end of an inner sequence the next one is forecast.
 EARLY_STEP_COUNTS = range(2, 12)  # Enough to suspect a loop, but maybe too few for a pattern.
-MIN_FOUND_COUNT = 3  # Restarts before an outer loop is sought.
+MIN_FOUND_COUNT = 2  # Restarts before an outer loop is sought.
 MAX_PENDING_COUNT = 3  # Besides one for each reader.
 
 
@@ -47,7 +47,9 @@ class Track:
         self.next_refinement_count = 0  # In steps.
         self.refinement_interval = FIRST_REFINEMENT_INTERVAL
         self.outer_loop: OuterLoop | None = None
-        self.inner_loops: deque[InnerLoop] = deque(maxlen=MIN_FOUND_COUNT)  # The last outside `outer_loop`.
+        self.inner_loops: deque[InnerLoop] = deque(
+            maxlen=2 * MIN_FOUND_COUNT
+        )  # The last outside `outer_loop`.
         self.found_count = 0
         self.next_outer_search_count = MIN_FOUND_COUNT  # In found sequences.
         self._pending_indexes: dict[Cursor, int] = {}  # In the outer loop.
