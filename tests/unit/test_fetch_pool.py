@@ -36,7 +36,10 @@ def test_count_grows_under_load_up_to_the_limits(
     monkeypatch.setattr(scaling, "count_usable_cpus", lambda: cpu_count)
     monkeypatch.setattr(scaling, "get_memory_limit", lambda: limit_bytes)
     monkeypatch.setattr(scaling, "get_memory_headroom", lambda: headroom_bytes)
-    assert scaling.choose_count(0, 0.2, 300e6) == scaling.choose_count(0, 1, 150e6) == 0
+    assert scaling.choose_count(0, 0.2, 300e6) == scaling.choose_count(0, 0.7, 150e6) == 0
+    assert scaling.choose_count(0, 1, 20e6) == 0
+    assert scaling.choose_count(0, 1, 150e6) == min(expected_counts[0], 1)
+    assert scaling.choose_count(1, 1, 150e6) == 1
     assert scaling.choose_count(2, 0.7, 300e6) == 2
     count = 0
     assert [count := scaling.choose_count(count, 1, 300e6) for _ in expected_counts] == expected_counts

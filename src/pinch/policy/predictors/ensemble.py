@@ -6,9 +6,10 @@ from pinch.model.access import Access
 from pinch.model.manifest import Manifest
 from pinch.model.protocol import TraceSummary
 from pinch.policy.predictors.arbiter import Arbiter
-from pinch.policy.predictors.base import Predictor
+from pinch.policy.predictors.base import Predictor, Priority
 from pinch.policy.predictors.density import DensityPredictor
 from pinch.policy.predictors.directory import DirectoryPredictor
+from pinch.policy.predictors.followers import Followers
 from pinch.policy.predictors.hint import HintPredictor
 from pinch.policy.predictors.history import History
 from pinch.policy.predictors.index import IndexPredictor
@@ -38,6 +39,7 @@ class Ensemble:
         self._scheduler = scheduler
         self._history = history = History(manifest, traces, scheduler, file_id_base)
         self._arbiter = Arbiter(scheduler, file_id_base)
+        self._followers = Followers(scheduler)
         self.hints = HintPredictor(manifest, self._arbiter)
         self.index = IndexPredictor(history, scheduler, self._arbiter)
         self.table = TablePredictor(history)
@@ -55,6 +57,7 @@ class Ensemble:
         for release in self._density.regions.propose_releases(releases_all=True):
             self._arbiter.accept_proposal(release)
         self._history.forget_reads()
+        self._followers.clear()
         self.index.forget_reads()
         read_cached, self.table = self.table.read_cached, TablePredictor(self._history)
         self.table.read_cached = read_cached
@@ -86,20 +89,37 @@ class Ensemble:
 
     def observe(self, access: Access, blocks: NewBlocks | None) -> None:
         """`blocks` is the result of `Scheduler.record_read`."""
-        history, arbiter = self._history, self._arbiter
-        history.add_visit(access.file, access.offset, access.length, access.stream)
+        history, arbiter, follower = self._history, self._arbiter, self._followers.get(access.stream)
+        if follower is None:
+            history.add_visit(access.file, access.offset, access.length, access.stream)
         if blocks is None:
             self.index.observe_repeat(access)
             history.extend_run(access.file, access.offset, access.length)
             return
-        history.add_access(access)
-        history.visits[0].needs_fetch |= blocks.needs_fetch
-        read = arbiter.score_plans(access, blocks, history.run.access_count)
+        if follower is None:
+            history.add_access(access)
+            history.visits[0].needs_fetch |= blocks.needs_fetch
+        else:
+            follower.accesses.append(access)
+            if self._followers.confirm_read(follower, access, blocks):
+                self.index.observe_confirmed(access, follower.plans[0].prediction)
+                if blocks.uncached_count:
+                    self._replay.record_source(follower.plans)
+                history.traces.record_access(access)
+                return
+        read = arbiter.score_plans(access, blocks, 1 if follower else history.run.access_count)
+        for item in self._followers.record_scored_read(read):
+            history.add_visit(item.file, item.offset, item.length, item.stream)
+            history.add_access(item)
+            history.visits[0].needs_fetch |= read.is_absent
+            if item is not access:
+                self._replay.record_read(item)
         for release in self._density.regions.propose_releases():
             arbiter.accept_proposal(release)
+        max_priority = Priority.LOOKAHEAD if access.stream in self._followers else Priority.NONE
         for predictor in self._predictors:
             try:
-                if predictor.priority <= read.priority:
+                if predictor.priority <= read.priority and predictor.priority <= max_priority:
                     for proposal in predictor.propose_plans(read):
                         if arbiter.accept_proposal(proposal):
                             read = read._replace(priority=min(read.priority, predictor.priority))
@@ -112,5 +132,5 @@ class Ensemble:
     def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:
         """See a read of the same blocks as the last. Small rows and page faults are mostly such reads."""
         self.index.observe_same_blocks(offset, length, stream)
-        if visits := self._history.visits:
+        if stream not in self._followers and (visits := self._history.visits):
             self._history.add_visit(visits[0].file, offset, length, stream)

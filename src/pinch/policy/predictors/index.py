@@ -101,6 +101,11 @@ class IndexPredictor:
         if self._is_useful and (own_plans or scheduler.access_index - self._miss_index < MAX_MISS_AGE):
             self.on_reads(is_missed)
 
+    def observe_confirmed(self, access: Access, prediction: Prediction) -> None:
+        """See a read of a stream that follows `prediction`. Its next scored read announces it."""
+        is_predicted = prediction.priority == Priority.LOOKAHEAD and prediction.source != "lookahead"
+        self._queue_read(access, None if prediction.priority < Priority.READ else is_predicted)
+
     def observe_repeat(self, access: Access) -> None:
         """See a read that touches no new block."""
         self._queue_read(access, None)

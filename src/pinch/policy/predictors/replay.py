@@ -24,7 +24,7 @@ from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_
 from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.traces import LIVE_RUN_ID, Position
-from pinch.policy.scheduler.plan import TRUSTED_ACCURACY, Prediction
+from pinch.policy.scheduler.plan import TRUSTED_ACCURACY, Plan, Prediction
 from pinch.policy.scheduler.streams import MAX_STREAM_COUNT
 
 SPARE_PLAN_COUNT = 4
@@ -90,7 +90,7 @@ class ReplayPredictor:
         return self._predict_accesses(Position(summary.run_id, 0, 0), None, blocks, is_same_command, 0)
 
     def propose_plans(self, read: Observation) -> Proposals:
-        history, access, traces = self._history, read.access, self._history.traces
+        history, access = self._history, read.access
         reader = touch_entry(self._readers, access.stream, Reader, MAX_STREAM_COUNT)
         cursors = [
             self._cursors[plan.prediction.key] for plan in read.plans if plan.prediction.key in self._cursors
@@ -100,7 +100,7 @@ class ReplayPredictor:
             if cursor.stream is not None:
                 advance_cursor(cursor, access.offset)
         if not read.is_cached:
-            traces.record_source(cursors[0].start.run_id if cursors else None)
+            self.record_source(read.plans)
         if read.may_search and read.priority not in (Priority.HINT, Priority.LOOKAHEAD):
             # Every sparser trace of a file names a part of a scan's reads.
             is_lost = not any(
@@ -114,9 +114,26 @@ class ReplayPredictor:
                 reader.searches.record_success()
             if (is_lost or is_unfollowed) and reader.searches.admit_attempt():
                 yield from self._align(access, reader, is_lost)
+        self.record_read(access)
+
+    def record_source(self, plans: list[Plan]) -> None:
+        """Count a read of uncached blocks for the trace of the first replay among `plans`."""
+        run_id = None
+        for plan in plans:
+            if (cursor := self._cursors.get(plan.prediction.key)) is not None:
+                run_id = cursor.start.run_id
+                break
+        self._history.traces.record_source(run_id)
+
+    def record_read(self, access: Access) -> None:
+        """Remember the history's last read for alignments."""
+        traces = self._history.traces
         # The pieces of one read always agree with those of another, and are no evidence of a sequence.
-        if history.run.access_count % PIECES_PER_HISTORY_ITEM == 1:
-            for reads in (self._reads, reader.reads):
+        if self._history.run.access_count % PIECES_PER_HISTORY_ITEM == 1:
+            for reads in (
+                self._reads,
+                touch_entry(self._readers, access.stream, Reader, MAX_STREAM_COUNT).reads,
+            ):
                 reads.append((access.file.path, access.offset - access.offset % BLOCK_BYTES))
             self._read_starts.append((traces.closed_segment_count, len(traces.open_segment)))
 

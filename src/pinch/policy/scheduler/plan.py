@@ -64,6 +64,7 @@ class Plan(EntrySequence):
         self.is_buffered = self.is_window_full = False  # Once set, each holds until its next match.
         self.confirmed_count = 0
         self.wasted_count = 0
+        self.unscored_count = 0  # The uncached blocks that were confirmed since the last `record_outcome`.
         self.has_explained_read = False  # Its last match named every block that was not cached already.
         self.has_pinned_read = False  # Its window held those blocks.
         self.value = 0.0  # The blocks that it predicted usefully, and the worth of the misses avoided.
@@ -71,7 +72,7 @@ class Plan(EntrySequence):
         self.accuracy = prediction.initial_accuracy  # Over the last few hundred entries.
         self._uncached_position = 0  # Of the next uncached entry after the last one that was confirmed.
         self._matched_positions: deque[int] = deque()
-        self._match_count = 0
+        self._match_count = self._next_scan_count = 0
         self._lead_position = 0  # The largest of `_matched_positions`.
         self._last_match_time: float | None = None
         self._last_match_blocks = 0
@@ -109,6 +110,11 @@ class Plan(EntrySequence):
     def lead_count(self) -> int:
         """The pinned entries ahead of the foremost reader. Those behind it wait for slower threads."""
         return max(min(self.pinned_count, self.frontier - self._lead_position), 0)
+
+    @property
+    def blocks_per_second(self) -> float:
+        """The reader's pace without stalls, or 0 if that is unknown."""
+        return self._pace_blocks / self._pace_seconds if self._pace_seconds else 0
 
     def has_same_entries(self, other: "Plan") -> bool:
         """Whether both plans continue with the same PROVEN_BLOCKS entries."""
@@ -152,7 +158,8 @@ class Plan(EntrySequence):
         if retired:
             self._matched_positions.append(position)
             self._match_count += 1
-            self._lead_position = max(self._lead_position, position)
+            if position > self._lead_position:
+                self._lead_position = position
             self._record_progress(self.retired_count - retired_count, time)
         return retired
 
@@ -162,7 +169,8 @@ class Plan(EntrySequence):
         reorder_count = max(reorder_count, self.prediction.min_reorder_count)
         while len(positions) > reorder_count:
             positions.popleft()
-        if self._match_count % (1 + reorder_count // 32) == 0:  # A long window is scanned less often.
+        if self._match_count >= self._next_scan_count:  # A long window is scanned less often.
+            self._next_scan_count = self._match_count + 1 + reorder_count // 32
             self._lead_position = max(positions)
             limit = min(positions) if len(positions) == reorder_count else 0
         return self.retire_before(limit)
@@ -196,7 +204,8 @@ class Plan(EntrySequence):
         self.confirmed_count += block_count
         if self._last_match_time is not None:
             # A pause counts as one window at most, so that the pace is that of the bursts between pauses.
-            elapsed = min(max(time - self._last_match_time, 1e-6), PACE_WINDOW_SECONDS)
+            if not 1e-6 < (elapsed := time - self._last_match_time) < PACE_WINDOW_SECONDS:
+                elapsed = PACE_WINDOW_SECONDS if elapsed > 1e-6 else 1e-6
             decay = math.exp(-elapsed / PACE_WINDOW_SECONDS)
             self._pace_blocks = self._pace_blocks * decay + block_count
             self._pace_seconds = self._pace_seconds * decay + elapsed

@@ -19,6 +19,10 @@ from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
 MIN_FRAMED_WINDOW_BLOCKS = 4 * FRAME_BLOCKS  # A window of this size ends at the end of a frame.
 LEAD_MARGIN_MULTIPLE = 2  # A window covers the latency of a fetch, and a margin of this many more.
+# A window is longer by this much, so that the agent can refill it rarely and in large batches.
+MAX_SLACK_SECONDS = 0.2
+SLACK_CONFIRMED_DIVISOR = 32  # Of the blocks that the plan has predicted.
+SLACK_SLOT_DIVISOR = 16
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
 
 
@@ -85,12 +89,14 @@ class Prefetcher:
         lead_count = plan.lead_count
         # Waiting for a batch lets adjacent blocks share a request.
         min_count = max(1, min(BATCH_BLOCKS, lead_count // 4))
-        # The margin does not grow with a queue, since a larger window would only lengthen that queue.
-        latency_seconds = self.link.latency_seconds
-        margin_seconds = LEAD_MARGIN_MULTIPLE * min(latency_seconds, 2 * self.link.round_trip_seconds) + 0.01
-        required_count = plan.get_required_blocks(latency_seconds + margin_seconds)
+        required_count = self._count_required_blocks(plan)
+        slack_count = min(
+            MAX_SLACK_SECONDS * plan.blocks_per_second,
+            plan.confirmed_count // SLACK_CONFIRMED_DIVISOR,
+            self._cache.slot_count // SLACK_SLOT_DIVISOR,
+        )
         count = min(
-            max(required_count - lead_count, self._count_spare_slots(plan)),
+            max(required_count + slack_count - lead_count, self._count_spare_slots(plan)),
             self._get_credit(plan, block_clock) - plan.pinned_count,
         )
         if count < min_count:
@@ -106,6 +112,18 @@ class Prefetcher:
             self._tracker.add_entries(plan, plan.frontier + int(count), int(count))
         self._pin_entries(plan, int(count), lead_count > required_count / 2)
         return False
+
+    def get_slack_seconds(self, plan: Plan) -> float:
+        """Return how long the plan's window can go without a refill."""
+        if not (blocks_per_second := plan.blocks_per_second):
+            return 0
+        return max(plan.lead_count - self._count_required_blocks(plan), 0) / blocks_per_second
+
+    def _count_required_blocks(self, plan: Plan) -> float:
+        # The margin does not grow with a queue, since a larger window would only lengthen that queue.
+        latency_seconds = self.link.latency_seconds
+        margin_seconds = LEAD_MARGIN_MULTIPLE * min(latency_seconds, 2 * self.link.round_trip_seconds) + 0.01
+        return plan.get_required_blocks(latency_seconds + margin_seconds)
 
     def _count_spare_slots(self, plan: Plan) -> float:
         """Prefetch beyond the reader's pace absorbs bursts, but takes only slots that hold nothing useful."""

@@ -4,6 +4,7 @@ A driver reports events by calling methods, then executes what `take_instruction
 on masks of a chunk's blocks, so the cost of an event follows its extents and not its blocks.
 """
 
+import math
 from collections.abc import Callable
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
@@ -21,6 +22,7 @@ from pinch.policy.scheduler.tracker import BATCH_BLOCKS, NewBlocks, PlanTracker
 from pinch.policy.scheduler.waste import WasteLimit
 
 REUSE_RESERVE_MULTIPLE = 3  # Slots that retention leaves for each block in ARC's frequent list.
+MAX_UNMATCHED_COUNT = 2  # A stream still follows a plan after this many other reads.
 DISK_LATENCY_MULTIPLE = 1.5  # A disk job is slow beyond this multiple of a fetch's latency.
 
 
@@ -49,6 +51,7 @@ class Scheduler:
         # The parts of the interface that one component implements.
         self.cache, self.plans, self.statistics = tracker.cache, tracker.plans, tracker.statistics
         self.find_plans, self.match_plan = tracker.find_plans, tracker.match_plan
+        self.confirm_plans = tracker.confirm_plans
         self.cancel_plan, self.is_wasteful = tracker.cancel_plan, tracker.is_wasteful
         self.unpin_window = tracker.unpin_window
         self.request_blocks, self.release_request = self._demands.add_request, self._demands.release_request
@@ -86,6 +89,22 @@ class Scheduler:
     @property
     def max_credit(self) -> int:
         return self.cache.slot_count + BLOCKS_PER_CHUNK
+
+    def get_slack_seconds(self, access_index: int) -> float:
+        """Return how long the windows suffice for the streams that have read since `access_index`."""
+        streams, seconds = self._tracker.streams, math.inf
+        for stream in streams.order:
+            if (index := streams.last_access_indexes[stream]) <= access_index:
+                break
+            plans = [
+                plan
+                for plan in self.plans
+                if plan.positions.get(stream, (0, 0))[0]
+                >= index - MAX_UNMATCHED_COUNT * streams.concurrent_count
+                > 0
+            ]
+            seconds = min(seconds, max(map(self._prefetcher.get_slack_seconds, plans), default=0))
+        return seconds if seconds < math.inf else 0
 
     def resize_memory(self, slot_count: int) -> None:
         """Set the memory tier to between `min_slot_count` and the budget's slots."""

@@ -118,7 +118,7 @@ class PlanTracker:
         """Retire the entries that a read confirms or passes. Return the counts for `Plan.record_outcome`."""
         prediction, get_uncached_mask = plan.prediction, self.cache.get_uncached_mask
         stream_count = self.streams.concurrent_count if prediction.stream is None else 1
-        is_pooled = stream_count > 1 and prediction.knows_reuse and prediction.is_exhaustive
+        is_pooled = self._is_pooled(prediction)
         skips_hits = prediction.may_omit_hits and not is_pooled
         # A later entry of a cached block is no evidence that the reader has passed an uncached one.
         if skips_hits and not (
@@ -128,13 +128,8 @@ class PlanTracker:
         slack = plan.end if is_pooled and plan.is_trusted else MATCH_SLACK_BLOCKS
         if not (confirmed := plan.match_blocks(blocks.masks, time, slack)):
             return None
-        stream = plan.last_stream = self.streams.order[0]
-        if len(plan.positions) >= MAX_STREAM_COUNT:
-            plan.positions.clear()
-        plan.positions[stream] = self.streams.access_index, plan.matched_position
-        plan.match_interval = self.streams.access_index - plan.last_access_index
-        plan.last_access_index = self.streams.access_index
-        plan.is_paused = plan.is_window_full = plan.is_buffered = False
+        self._record_match(plan)
+        plan.is_buffered = False
         used_count = cached_balance = wasted_count = 0
         plan.has_pinned_read = True
         for chunk_id, mask, pinned in confirmed:
@@ -159,7 +154,26 @@ class PlanTracker:
         self._release_entries(plan, confirmed + expired)
         if plan.end - plan.head < MATCH_SLACK_BLOCKS and not plan.is_exhausted:
             self.extend_plan(plan)
+        used_count, plan.unscored_count = used_count + plan.unscored_count, 0
         return used_count, wasted_count, cached_balance
+
+    def confirm_plans(self, plans: list[Plan], blocks: NewBlocks, time: float) -> bool:
+        """Only retire the entries of a read, and return True if there are any. `match_plan` counts them."""
+        is_matched = False
+        for plan in plans:
+            is_pooled = plan.prediction.knows_reuse and self._is_pooled(plan.prediction)
+            if not plan.is_active or (
+                plan.prediction.may_omit_hits and not (blocks.uncached_count or is_pooled)
+            ):
+                continue
+            slack = plan.end if is_pooled and plan.is_trusted else MATCH_SLACK_BLOCKS
+            if confirmed := plan.match_blocks(blocks.masks, time, slack):
+                is_matched = True
+                self._record_match(plan)
+                for chunk_id, mask, _ in confirmed:
+                    plan.unscored_count += (mask & blocks.uncached_masks[chunk_id]).bit_count()
+                self._release_entries(plan, confirmed)
+        return is_matched
 
     def list_next_ranges(self, stream: int, max_count: int) -> list[ByteRange]:
         """Return the extents of the first plan that matched the stream's last read, from that read's on."""
@@ -276,6 +290,21 @@ class PlanTracker:
     def unpin_windows(self) -> None:
         for plan in self.plans:
             self.unpin_window(plan)
+
+    def _is_pooled(self, prediction: Prediction) -> bool:
+        """Whether `prediction` has the reads of several streams of another run."""
+        is_shared = prediction.stream is None and self.streams.concurrent_count > 1
+        return is_shared and prediction.knows_reuse and prediction.is_exhaustive
+
+    def _record_match(self, plan: Plan) -> None:
+        stream = plan.last_stream = self.streams.order[0]
+        access_index = self.streams.access_index
+        if len(plan.positions) >= MAX_STREAM_COUNT:
+            plan.positions.clear()
+        plan.positions[stream] = access_index, plan.matched_position
+        plan.match_interval = access_index - plan.last_access_index
+        plan.last_access_index = access_index
+        plan.is_paused = plan.is_window_full = False
 
     def _release_entries(self, plan: Plan, retired: list[RetiredBlocks]) -> None:
         for chunk_id, mask, pinned in retired:

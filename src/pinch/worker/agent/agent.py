@@ -31,7 +31,7 @@ from pinch.worker.agent.lookahead_access import LookaheadAccess
 from pinch.worker.agent.memory_monitor import MemoryMonitor
 from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS
 from pinch.worker.agent.page_requests import PageRequests
-from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
+from pinch.worker.agent.reads import MAX_ACTIVE_POLL_SECONDS, MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.report import create_report
 from pinch.worker.agent.scratch_file import ScratchFile
@@ -238,9 +238,11 @@ class Agent:
         self._traffic_notice.check_traffic()
         # Slow down gradually, so that a reader with pauses is still followed closely.
         self._poll_seconds = (
-            self._reads.poll_seconds if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
+            self._reads.choose_poll_seconds()
+            if is_active
+            else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
         )
-        self._loop.call_later(self._poll_seconds, self._poll_logs)
+        self._poll_timer = self._loop.call_later(self._poll_seconds, self._poll_logs)
 
     def _limit_session_memory(self) -> None:
         with self._services.record.prediction_guard:
@@ -266,6 +268,12 @@ class Agent:
             self._start_prediction()
         if not isinstance(request, messages.Release):  # Its order among the hits does not matter.
             self._consume_logs()
+        if (
+            isinstance(request, messages.Demand)
+            and self._poll_timer.when() > self._loop.time() + MAX_ACTIVE_POLL_SECONDS
+        ):
+            self._poll_timer.cancel()
+            self._poll_timer = self._loop.call_later(MIN_POLL_SECONDS, self._poll_logs)
         self._poll_seconds = MIN_POLL_SECONDS
         match request:
             case messages.Demand():

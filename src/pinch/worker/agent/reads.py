@@ -28,6 +28,8 @@ MAX_BATCH_RECORD_COUNT = 96
 MAX_NEW_RECORD_SHARE = 0.25
 MIN_POLL_SECONDS = 0.002
 MAX_ACTIVE_POLL_SECONDS = 0.01
+MAX_SLACK_POLL_SECONDS = 0.05
+SLACK_POLL_SHARE = 1 / 2
 
 
 @dataclass(slots=True, eq=False)
@@ -47,7 +49,8 @@ class ReadTracker:
     ) -> None:
         self._driver = driver
         self.timeline = TimelineRecorder(services.record, services.scheduler, services.budget)
-        self.poll_seconds = MIN_POLL_SECONDS  # How long hits may wait in the readers' logs.
+        self._poll_seconds = MIN_POLL_SECONDS
+        self._polled_access_index = 0
         self._services = services
         self._sessions = sessions
         self._stalls = stalls
@@ -65,23 +68,26 @@ class ReadTracker:
         record.bytes_read += self._estimate_read_bytes(records)
         # Larger batches cost less CPU for each hit, and a window covers several round trips.
         max_seconds = min(self._services.scheduler.link.round_trip_seconds / 2, MAX_ACTIVE_POLL_SECONDS)
-        self.poll_seconds = max(min(self.poll_seconds * 1.1, max_seconds), MIN_POLL_SECONDS)
+        self._poll_seconds = max(min(self._poll_seconds * 1.1, max_seconds), MIN_POLL_SECONDS)
         records = self._merger.merge_records(records)
         if len(records) > MAX_BATCH_RECORD_COUNT:
-            self.poll_seconds = MIN_POLL_SECONDS
-            # The reader outruns the predictors. Dropping its repeated reads keeps it from waiting for them.
-            is_repeat = self._services.scheduler.cache.has_read_blocks
-            new_records = [item for item in records if not is_repeat(get_block_keys(*item[1:4]))]
-            if len(new_records) < MAX_NEW_RECORD_SHARE * len(
-                records
-            ):  # Otherwise a gap costs more than it saves.
-                records = new_records
+            records = self._drop_repeats(records)
         pending = self._deferred_records
         for item in records:
             if len(pending) == pending.maxlen:
                 self._observe_hits()
             pending.append(item)
         self._observe_hits()
+
+    def choose_poll_seconds(self) -> float:
+        """Return how long further hits may wait in the readers' logs.
+
+        Beside busy cores, each wake-up starts with cold CPU caches, so long windows are refilled rarely.
+        """
+        scheduler = self._services.scheduler
+        slack_seconds = 0 if self._misses else scheduler.get_slack_seconds(self._polled_access_index)
+        self._polled_access_index = scheduler.access_index
+        return max(self._poll_seconds, min(SLACK_POLL_SHARE * slack_seconds, MAX_SLACK_POLL_SECONDS))
 
     def add_miss(self, reader: Reader, request_id: int, demand: Demand) -> None:
         record = self._services.record
@@ -95,7 +101,7 @@ class ReadTracker:
             self._merger.add_read(demand.file_id, demand.offset, demand.length, demand.stream)
         # The cause is known once the file's manifest page is loaded.
         stall = record.stall_meter.start_stall(demand.time, "manifest")
-        self.poll_seconds = MIN_POLL_SECONDS
+        self._poll_seconds = MIN_POLL_SECONDS
         miss = self._misses[reader, request_id] = Miss(reader, request_id, demand, stall)
         self._admit_miss(miss)
 
@@ -151,6 +157,21 @@ class ReadTracker:
                 self._services.schedule_step()
             elif miss in self._stalls:
                 self._admit_miss(miss)
+
+    def _drop_repeats(self, records: list[Record]) -> list[Record]:
+        """If the readers outrun the predictors, dropping repeated reads keeps them from waiting for those."""
+        if len(records) * MAX_ACTIVE_POLL_SECONDS <= MAX_BATCH_RECORD_COUNT * (
+            records[-1][0] - records[0][0]
+        ):
+            return records
+        self._poll_seconds = MIN_POLL_SECONDS
+        is_repeat, new_records = self._services.scheduler.cache.has_read_blocks, []
+        for item in records:
+            if not is_repeat(get_block_keys(*item[1:4])):
+                new_records.append(item)
+                if len(new_records) >= MAX_NEW_RECORD_SHARE * len(records):
+                    return records  # A gap would cost more than it saves.
+        return new_records
 
     def _estimate_read_bytes(self, records: list[Record]) -> int:
         """A pushed range that was rounded to blocks counts like the fault before it."""

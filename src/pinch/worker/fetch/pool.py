@@ -48,7 +48,7 @@ class ProcessPool:
         self._failure_count = 0
         self._ended_cpu_seconds = 0.0
         self._next_start_time = 0.0
-        self._sample_time = self._busy_time = time.monotonic()
+        self._sample_time, self._busy_time = time.monotonic(), 0.0
         self._sample_bytes = 0
         self._cpu_seconds = {0: time.thread_time()}  # At `_sample_time`, by `process_id`. 0 is the agent.
         if self._target_count:
@@ -61,12 +61,20 @@ class ProcessPool:
         if self._fixed_count is not None or (seconds := now - self._sample_time) < scaling.SAMPLE_SECONDS:
             return
         bytes_per_second = self._sample_bytes / seconds
-        if bytes_per_second >= scaling.MIN_BYTES_PER_SECOND:
-            self._busy_time = now
         ready = self._list_ready()
-        cpu_seconds = {item.process_id: item.cpu_seconds for item in ready} or {0: time.thread_time()}
-        if cpu_seconds.keys() == self._cpu_seconds.keys() and len(ready) == self._target_count:
-            share = (sum(cpu_seconds.values()) - sum(self._cpu_seconds.values())) / len(cpu_seconds) / seconds
+        cpu_seconds = {0: time.thread_time()} | {item.process_id: item.cpu_seconds for item in ready}
+        shares = [(value - self._cpu_seconds.get(key, value)) / seconds for key, value in cpu_seconds.items()]
+        is_needed = scaling.needs_process(sum(shares), bytes_per_second)
+        # The first window of any plan keeps the agent busy for one sample.
+        is_sustained = is_needed and self._busy_time == self._sample_time
+        if is_needed:
+            self._busy_time = now
+        if (
+            is_sustained
+            and cpu_seconds.keys() == self._cpu_seconds.keys()
+            and len(ready) == self._target_count
+        ):
+            share = sum(shares[1:]) / len(ready) if ready else shares[0]
             self._target_count = scaling.choose_count(len(ready), share, bytes_per_second)
             if self._target_count and self._timer is None:
                 self._timer = self._loop.call_later(0, self._check_processes)
@@ -77,7 +85,7 @@ class ProcessPool:
 
     def choose_process(self, source: Source) -> "FetchProcess | None":
         """Return the process that has the connection to `source`, or None for the agent."""
-        if not self._processes or not (ready := self._list_ready()):
+        if not (self._processes and self._target_count and (ready := self._list_ready())):
             source.process_id = 0
             return None
         current = self._processes.get(source.process_id)
