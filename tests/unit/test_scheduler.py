@@ -5,6 +5,7 @@ import tracemalloc
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from benchmarks.lru_simulation import LruSimulation
 from pinch.common.errors import AdmissionError
@@ -103,9 +104,9 @@ class RandomDriver:
         starts = [0, *(index for index in range(1, len(keys)) if self.generator.random() < 0.3)]
         parts = []
         for start, stop in itertools.pairwise([*starts, len(keys)]):
-            part = instruction._replace(first_key=keys[start], slots=instruction.slots[start:stop])
+            part = replace(instruction, first_key=keys[start], slots=instruction.slots[start:stop])
             if not isinstance(part, Fetch):
-                part = part._replace(disk_slots=part.disk_slots[start:stop])
+                part = replace(part, disk_slots=part.disk_slots[start:stop])
             parts.append(part)
         return parts
 

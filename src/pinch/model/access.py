@@ -4,7 +4,7 @@ A file ID is the index of an opened version followed by the file's ordinal in th
 block key is a file ID followed by the block's index in the file, so adjacent blocks have adjacent keys.
 """
 
-from typing import NamedTuple
+import msgspec
 
 from pinch.model.digest import BLOCK_SHIFT
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_ITEM_COUNT, File
@@ -18,7 +18,7 @@ MAX_OPEN_VERSION_COUNT = 1 << (63 - ORDINAL_BITS - BLOCK_INDEX_BITS)
 Extent = tuple[File, int, int]  # file, offset, length
 
 
-class Access(NamedTuple):
+class Access(msgspec.Struct, frozen=True, gc=False):
     stream: int  # The reader's thread ID.
     file: File
     offset: int

@@ -68,7 +68,7 @@ class Followers(dict[int, Follower]):
             follower.unexplained_count += 1
             if follower.unexplained_count <= MAX_UNEXPLAINED_COUNT:
                 return ()
-        # A stream that leaves a replay needs another alignment, and predictors of whole files need every read.
+        # A stream that leaves a replay needs an alignment, and predictors of whole files need every read.
         has_left = follower and any(
             plan.prediction.priority == Priority.REPLAY and plan not in read.plans for plan in follower.plans
         )

@@ -16,8 +16,7 @@ from pinch.policy.scheduler.masks import (
     FRAME_BLOCKS,
     BlockQueue,
     get_first_index,
-    get_keys,
-    iterate_runs,
+    list_runs,
     split_keys,
     take_blocks,
 )
@@ -361,7 +360,7 @@ class Cache:
         chunk.spilling ^= mask
         self.spilling_count -= mask.bit_count()
         if is_written:
-            for run in iterate_runs(mask):
+            for run in list_runs(mask):
                 self._disk.record_write(chunk.disk.get_slots(run))
             if pinned := mask & chunk.pinned:
                 self._copies.add_blocks(chunk.id, pinned)
@@ -374,8 +373,9 @@ class Cache:
         """Return the transfers started since the last call, with one instruction for adjacent blocks."""
         instructions: list[Instruction] = []
         for (kind, chunk), mask in self._new_transfers.items():
-            for run in iterate_runs(mask):
-                first_key, slots = get_keys(chunk.id, run).start, chunk.memory.get_slots(run)
+            for run in list_runs(mask):
+                first_key = (chunk.id << CHUNK_SHIFT) + run.bit_length() - run.bit_count()
+                slots = chunk.memory.get_slots(run)
                 if kind <= PREFETCH:
                     instructions.append(Fetch(first_key, slots, kind == DEMAND))
                 elif kind == SPILL:
@@ -400,7 +400,7 @@ class Cache:
             count += memory.slot_count // SLACK_DIVISOR  # Adjacent slots are free only among many free ones.
         if memory.free_count < count:
             self._drop_victims(count)
-        for run in iterate_runs(mask):
+        for run in list_runs(mask):
             chunk.memory.add_slots(run, memory.allocate(run.bit_count()))
         chunk.in_flight |= mask
         self._add_transfer(kind, chunk, mask)
@@ -432,7 +432,7 @@ class Cache:
 
     def _start_spill(self, chunk: ChunkState, mask: int) -> None:
         if count := mask.bit_count():
-            for run in iterate_runs(mask):
+            for run in list_runs(mask):
                 chunk.disk.add_slots(run, self._disk.allocate(run.bit_count()))
             chunk.spilling |= mask
             self.spilling_count += count

@@ -1,7 +1,7 @@
 """The state of one chunk's blocks, as masks."""
 
 from pinch.model.digest import BLOCK_BYTES
-from pinch.policy.scheduler.masks import iterate_runs
+from pinch.policy.scheduler.masks import list_runs
 from pinch.policy.scheduler.waste import SourceStatistics
 
 
@@ -31,7 +31,7 @@ class SlotMap(list[int]):
 
     def pop_slots(self, mask: int) -> list[int]:
         slots: list[int] = []
-        for run in iterate_runs(mask):
+        for run in list_runs(mask):
             start = (self.mask & (run & -run) - 1).bit_count()
             stop = start + run.bit_count()
             slots += self[start:stop]

@@ -1,7 +1,10 @@
 """The slots of the disk tier, whose number follows what the disk really stores (journal/full-scratch.md)."""
 
+from collections import deque
+
 PROBE_INTERVAL_BLOCKS = 256
 MAX_CONSECUTIVE_FAILED_LOADS = 16
+MAX_RECYCLED_COUNT = 8  # A short extent takes the slots that were just released, without a search.
 
 # The states of a slot. FREE and USED slots have disk space. A PENDING one is allocated, but may have none.
 UNWRITTEN, FREE, USED, PENDING, FAILED = range(5)
@@ -19,6 +22,7 @@ class DiskSlots:
         self.used_count = 0
         self._states = bytearray(slot_count)
         self._free_count = 0
+        self._released_slots: deque[int] = deque(maxlen=4 * MAX_RECYCLED_COUNT)  # Some may be in use again.
         self._allowance = slot_count  # How many UNWRITTEN or FAILED slots may be allocated.
         self._eviction_count = 0
         self._failed_load_count = 0
@@ -33,20 +37,31 @@ class DiskSlots:
     def allocate(self, count: int) -> list[int]:
         """Return `count` ascending slots, adjacent if possible. `count` must not exceed the length."""
         self.used_count += count
-        if count <= self._allowance and self._states.find(bytes([FREE]) * count) < 0:
+        slots: list[int] = []
+        states, released_slots = self._states, self._released_slots
+        if self._allowance < count <= MAX_RECYCLED_COUNT:
+            while released_slots and count:
+                if states[slot := released_slots.pop()] == FREE:
+                    states[slot] = USED
+                    slots.append(slot)
+                    count -= 1
+            self._free_count -= len(slots)
+        free_count = min(count, self._free_count)
+        if free_count and count <= self._allowance and states.find(bytes([FREE]) * count) < 0:
             free_count = 0  # Growth is cheaper than scattered I/O.
-        else:
-            free_count = min(count, self._free_count)
-        self._free_count -= free_count
-        self._allowance -= count - free_count
-        slots = self._take_slots(free_count, FREE, USED)
-        for state in (UNWRITTEN, FAILED):
-            slots += self._take_slots(count - len(slots), state, PENDING)
+        if free_count:
+            self._free_count -= free_count
+            slots += self._take_slots(free_count, FREE, USED)
+        if count := count - free_count:
+            self._allowance -= count
+            unwritten_slots = self._take_slots(count, UNWRITTEN, PENDING)
+            slots += unwritten_slots + self._take_slots(count - len(unwritten_slots), FAILED, PENDING)
         return sorted(slots)
 
     def release(self, slots: list[int]) -> None:
         self.used_count -= len(slots)
         states = self._states
+        self._released_slots += slots
         for slot in slots:
             if states[slot] == USED:
                 states[slot] = FREE
@@ -77,10 +92,10 @@ class DiskSlots:
 
     def record_write(self, slots: list[int]) -> None:
         states = self._states
-        pending_slots = [slot for slot in slots if states[slot] == PENDING]
-        for slot in pending_slots:
-            states[slot] = USED
-        self._set_allowance(self._allowance + 2 * len(pending_slots))
+        if pending_slots := [slot for slot in slots if states[slot] == PENDING]:
+            for slot in pending_slots:
+                states[slot] = USED
+            self._set_allowance(self._allowance + 2 * len(pending_slots))
 
     def record_eviction(self, count: int) -> None:
         """Record that `count` blocks leave the memory tier."""
@@ -95,10 +110,13 @@ class DiskSlots:
     def _take_slots(self, count: int, state: int, new_state: int) -> list[int]:
         """Change up to `count` slots in `state`: the lowest adjacent ones, or else the lowest."""
         states = self._states
-        if (slot := states.find(bytes([state]) * count)) >= 0:
+        if (first_slot := states.find(state)) < 0:  # A search for one byte is many times faster.
+            return []
+        if (slot := states.find(bytes([state]) * count, first_slot)) >= 0:
             states[slot : slot + count] = bytes([new_state]) * count
             return list(range(slot, slot + count))
         slots: list[int] = []
+        slot = first_slot - 1
         while len(slots) < count and (slot := states.find(state, slot + 1)) >= 0:
             states[slot] = new_state
             slots.append(slot)

@@ -16,7 +16,7 @@ from pinch.policy.scheduler.masks import (
     Blocks,
     get_first_index,
     get_keys,
-    iterate_runs,
+    list_runs,
 )
 
 MAX_EMPTY_EXTENT_COUNT = 256
@@ -134,7 +134,7 @@ class EntrySequence:
         """Return the keys of the first `count` pending blocks."""
         keys: list[int] = []
         for entry in itertools.islice(self._entries, self._head_index, None):
-            for run in iterate_runs(entry.pending):
+            for run in list_runs(entry.pending):
                 keys += get_keys(entry.chunk_id, run)
             if len(keys) >= count:
                 break
@@ -251,7 +251,7 @@ class EntrySequence:
             if (index := first_position - entry.origin) >= entry.stop_index:
                 break
             mask &= ~((1 << entry.stop_index) - (1 << max(index, entry.first_index)))
-        for run in (mask,) if mask.bit_count() == count else iterate_runs(mask):
+        for run in (mask,) if mask.bit_count() == count else list_runs(mask):
             stop_index = run.bit_length()
             first_index = stop_index - run.bit_count()
             origin = self.end - first_index

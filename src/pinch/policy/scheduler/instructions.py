@@ -3,51 +3,38 @@
 A transfer names one extent: adjacent blocks of one chunk, with a slot for each. It may be reported in parts.
 """
 
-from typing import NamedTuple
+import msgspec
 
 
-def get_extent_keys(instruction: "Fetch | Load | Spill") -> range:
-    return range(instruction.first_key, instruction.first_key + len(instruction.slots))
+class Transfer(msgspec.Struct, frozen=True, gc=False):
+    first_key: int
+    slots: list[int]
+
+    @property
+    def keys(self) -> range:
+        return range(self.first_key, self.first_key + len(self.slots))
 
 
-class Fetch(NamedTuple):
+class Fetch(Transfer, frozen=True):
     """Fill `slots` from the network, then call `complete_blocks` or `fail_blocks`."""
 
-    first_key: int
-    slots: list[int]
     is_demand: bool
 
-    @property
-    def keys(self) -> range:
-        return get_extent_keys(self)
 
-
-class Load(NamedTuple):
+class Load(Transfer, frozen=True):
     """Copy blocks from disk to memory and verify them, then call `complete_load`."""
 
-    first_key: int
-    slots: list[int]
     disk_slots: list[int]
     is_demand: bool
 
-    @property
-    def keys(self) -> range:
-        return get_extent_keys(self)
 
-
-class Spill(NamedTuple):
+class Spill(Transfer, frozen=True):
     """Copy blocks from memory to disk, then call `complete_spill`."""
 
-    first_key: int
-    slots: list[int]
     disk_slots: list[int]
 
-    @property
-    def keys(self) -> range:
-        return get_extent_keys(self)
 
-
-class Reply(NamedTuple):
+class Reply(msgspec.Struct, frozen=True, gc=False):
     """Every block of the request is in memory, and stays there until `release_request`."""
 
     request_id: int

@@ -46,7 +46,9 @@ class BlockSet:
         return self._visit_blocks(keys, file_size, is_added=False)
 
     def add_blocks(self, keys: range, file_size: int) -> None:
-        self.size += self._visit_blocks(keys, file_size, is_added=True)
+        mask = (1 << len(keys)) - 1 << (keys.start & BIT_INDEX_MASK)
+        if self._masks.get(keys.start >> MASK_SHIFT, 0) & mask != mask:
+            self.size += self._visit_blocks(keys, file_size, is_added=True)
 
     def encode_masks(self) -> Iterator[tuple[int, bytes]]:
         """Other threads may add blocks meanwhile."""

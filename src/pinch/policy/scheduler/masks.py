@@ -4,7 +4,6 @@ A chunk ID is a block key without its last CHUNK_SHIFT bits. Bit i of a mask is 
 """
 
 from collections import OrderedDict
-from collections.abc import Iterator
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
 
@@ -46,11 +45,14 @@ def get_first_run(mask: int) -> int:
     return mask & ~(mask + (mask & -mask))
 
 
-def iterate_runs(mask: int) -> Iterator[int]:
-    while mask:
-        run = mask & ~(mask + (mask & -mask))
-        yield run
-        mask ^= run
+def list_runs(mask: int) -> list[int]:
+    runs = []
+    while rest := mask & mask + (mask & -mask):
+        runs.append(mask ^ rest)
+        mask = rest
+    if mask:
+        runs.append(mask)
+    return runs
 
 
 def take_blocks(mask: int, count: int) -> int:

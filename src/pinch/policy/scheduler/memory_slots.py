@@ -4,7 +4,8 @@ import itertools
 
 from pinch.policy.scheduler.masks import BlockQueue
 
-MIN_FITTED_COUNT = 3  # Fewer blocks take the lowest slots, and so fill the gaps.
+MIN_FITTED_COUNT = 3  # Fewer blocks take slots near the lowest free one, and so fill the gaps.
+PAIR_SEARCH_SLOTS = 256
 USED, FREE, RETIRED = b"\0", b"\1", b"\2"
 
 
@@ -29,6 +30,9 @@ class MemorySlots:
         states, size = self._states, count
         slots: list[int] = []
         first_slot = states.find(FREE)
+        if count == 2 and (start := states.find(FREE * 2, first_slot, first_slot + PAIR_SEARCH_SLOTS)) >= 0:
+            states[start : start + 2] = USED * 2
+            return [start, start + 1]
         while size >= MIN_FITTED_COUNT:
             if (start := states.find(FREE * size, first_slot)) < 0:
                 size = size * 2 // 3

@@ -23,6 +23,9 @@ LEAD_MARGIN_MULTIPLE = 2  # A window covers the latency of a fetch, and a margin
 MAX_SLACK_SECONDS = 0.2
 SLACK_CONFIRMED_DIVISOR = 32  # Of the blocks that the plan has predicted.
 SLACK_SLOT_DIVISOR = 16
+SLACK_CAPACITY_DIVISOR = (
+    128  # Under a plan that guides eviction, the slack displaces blocks with a known use.
+)
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
 
 
@@ -94,6 +97,7 @@ class Prefetcher:
             MAX_SLACK_SECONDS * plan.blocks_per_second,
             plan.confirmed_count // SLACK_CONFIRMED_DIVISOR,
             self._cache.slot_count // SLACK_SLOT_DIVISOR,
+            self._cache.capacity // (SLACK_CAPACITY_DIVISOR if plan.guides_eviction else 1),
         )
         count = min(
             max(required_count + slack_count - lead_count, self._count_spare_slots(plan)),

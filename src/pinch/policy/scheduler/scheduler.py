@@ -129,7 +129,7 @@ class Scheduler:
         uncached_count = fetched_count = absent = on_disk = 0
         source = None
         for chunk_id, mask in split_keys(keys):
-            if not (mask := mask & ~cache.get_chunk(chunk_id).recent):
+            if (chunk := cache.chunks.get(chunk_id)) is not None and not (mask := mask & ~chunk.recent):
                 continue
             chunk = cache.add_recent(chunk_id, mask)
             masks[chunk_id] = mask
@@ -162,6 +162,8 @@ class Scheduler:
 
     def is_awaited(self, keys: range) -> bool:
         """Whether a request waits for any of `keys`, which are within one chunk."""
+        if not self._demands.requests:
+            return False
         chunk_id, mask = get_blocks(keys)
         return self._demands.get_awaited_mask(chunk_id) & mask > 0
 
@@ -179,7 +181,8 @@ class Scheduler:
         cache, demands = self.cache, self._demands
         chunk_id, mask = get_blocks(keys)
         cache.complete_transfer(cache.chunks[chunk_id], mask, fetched_bytes)
-        demands.record_arrival(chunk_id, mask)
+        if demands.requests:
+            demands.record_arrival(chunk_id, mask)
         self._completed_count += len(keys)
         is_urgent = bool(demands.replies or demands.queued_ids)
         return is_urgent or self._completed_count >= min(BATCH_BLOCKS, cache.in_flight_count)

@@ -2,7 +2,8 @@
 
 import itertools
 import math
-from typing import NamedTuple
+
+import msgspec
 
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.cache import Cache
@@ -26,7 +27,7 @@ REORDER_COUNT_PER_STREAM = 6
 BATCH_READ_COUNT = 64  # What one worker of a pool may read while the others wait.
 
 
-class NewBlocks(NamedTuple):
+class NewBlocks(msgspec.Struct, gc=False):
     """The blocks of a read that were not among the most recently read, as masks by chunk ID."""
 
     masks: dict[int, int]

@@ -35,6 +35,7 @@ BLOCK_OFFSET_MASK = BLOCK_BYTES - 1
 CHUNK_SHIFT = BLOCKS_PER_CHUNK.bit_length() - 1
 CHUNK_INDEX_MASK = BLOCKS_PER_CHUNK - 1
 WORD_BYTES = 8
+MAX_SCALAR_COUNT = 3  # Up to this many slots are faster to update one by one than as runs.
 FULL_LENGTHS = array("i", [BLOCK_BYTES]) * BLOCKS_PER_CHUNK
 
 Result = TypeVar("Result")
@@ -105,19 +106,24 @@ class TableWriter(Table):
         if self._is_closed:  # A part of the extent may have been discarded.
             return
         self._add_to_row(first_key, slots)
-        index = 0
-        for run in group_slots(slots):
-            start, stop, count = run.start, run.stop, len(run)
-            tag = first_key + index - start + self.slot_count
-            if count == 1:
-                self._stored_tags[start], self._lengths[start] = tag, BLOCK_BYTES
-            else:
-                self._stored_tags[start:stop] = array("Q", [tag]) * count
+        if len(slots) <= MAX_SCALAR_COUNT:
+            for index, slot in enumerate(slots):
+                self._stored_tags[slot] = first_key + index - slot + self.slot_count
+                self._lengths[slot] = BLOCK_BYTES
+                start, offset = slot * DIGEST_BYTES, index * DIGEST_BYTES
+                self._digests[start : start + DIGEST_BYTES] = digests[offset : offset + DIGEST_BYTES]
+        else:
+            index = 0
+            for run in group_slots(slots):
+                start, stop, count = run.start, run.stop, len(run)
+                self._stored_tags[start:stop] = (
+                    array("Q", [first_key + index - start + self.slot_count]) * count
+                )
                 self._lengths[start:stop] = FULL_LENGTHS[:count]
-            self._digests[start * DIGEST_BYTES : stop * DIGEST_BYTES] = digests[
-                index * DIGEST_BYTES : (index + count) * DIGEST_BYTES
-            ]
-            index += count
+                self._digests[start * DIGEST_BYTES : stop * DIGEST_BYTES] = digests[
+                    index * DIGEST_BYTES : (index + count) * DIGEST_BYTES
+                ]
+                index += count
         self._lengths[slots[-1]] = byte_count - (len(slots) - 1) * BLOCK_BYTES
         if self._verification_flag[0]:
             for index, slot in enumerate(slots):
@@ -128,6 +134,10 @@ class TableWriter(Table):
 
     def show_slots(self, first_key: int, slots: Sequence[int]) -> None:
         """Let readers copy the published blocks in `slots`, which start with `first_key`."""
+        if len(slots) <= MAX_SCALAR_COUNT:
+            for slot in slots:
+                self._tags[slot] = self._stored_tags[slot]
+            return
         for run in group_slots(slots):
             self._tags[run.start : run.stop] = self._stored_tags[run.start : run.stop]
 
@@ -139,14 +149,16 @@ class TableWriter(Table):
     def invalidate_slots(self, slots: Sequence[int]) -> None:
         """Remove the blocks in `slots`, which may then be written."""
         self._generation += 1
-        for run in group_slots(slots):
-            slot, count = run.start, len(run)
-            if count == 1:
+        if len(slots) <= MAX_SCALAR_COUNT:
+            for slot in slots:
                 if tag := self._stored_tags[slot]:
                     self._tags[slot] = self._stored_tags[slot] = 0
                     self._generations[slot] = self._generation
                     self._remove_from_rows(tag + slot - self.slot_count, 1)
-            elif any(tags := self._stored_tags[slot : run.stop]):
+            return
+        for run in group_slots(slots):
+            slot, count = run.start, len(run)
+            if any(tags := self._stored_tags[slot : run.stop]):
                 self._tags[slot : run.stop] = self._stored_tags[slot : run.stop] = array("Q", [0]) * count
                 self._generations[slot : run.stop] = array("Q", [self._generation]) * count
                 for tag, equal_tags in itertools.groupby(tags):

@@ -42,11 +42,13 @@ class SlotMemory:
 
     def get_views(self, slots: Sequence[int]) -> list[memoryview]:
         """Return one view for each run of adjacent slots."""
+        if 0 < len(slots) <= 2 and slots[-1] - slots[0] == len(slots) - 1:
+            return [self.view[slots[0] << BLOCK_SHIFT : slots[-1] + 1 << BLOCK_SHIFT]]
         return [self.view[run.start << BLOCK_SHIFT : run.stop << BLOCK_SHIFT] for run in group_slots(slots)]
 
     def prepare_slots(self, slots: Sequence[int]) -> None:
         """Map the pages of slots that this process is about to write, to avoid a fault for each page."""
-        for run in group_slots(slots):
+        for run in () if all(map(self._is_populated.__getitem__, slots)) else group_slots(slots):
             if self._is_populated.find(0, run.start, run.stop) >= 0:
                 self._is_populated[run.start : run.stop] = b"\1" * len(run)
                 self._advise(MADV_POPULATE_WRITE, run)
