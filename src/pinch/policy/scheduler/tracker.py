@@ -163,9 +163,8 @@ class PlanTracker:
         is_matched = False
         for plan in plans:
             is_pooled = plan.prediction.knows_reuse and self._is_pooled(plan.prediction)
-            if not plan.is_active or (
-                plan.prediction.may_omit_hits and not (blocks.uncached_count or is_pooled)
-            ):
+            skips_hits = plan.prediction.may_omit_hits and not is_pooled
+            if not plan.is_active or (skips_hits and not blocks.uncached_count):
                 continue
             slack = plan.end if is_pooled and plan.is_trusted else MATCH_SLACK_BLOCKS
             if confirmed := plan.match_blocks(blocks.masks, time, slack):
@@ -173,6 +172,8 @@ class PlanTracker:
                 self._record_match(plan)
                 for chunk_id, mask, _ in confirmed:
                     plan.unscored_count += (mask & blocks.uncached_masks[chunk_id]).bit_count()
+                if skips_hits:
+                    confirmed += plan.skip_cached_entries(self.cache.get_uncached_mask, MATCH_SLACK_BLOCKS)
                 self._release_entries(plan, confirmed)
         return is_matched
 
