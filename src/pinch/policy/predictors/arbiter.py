@@ -24,6 +24,7 @@ from pinch.policy.scheduler.tracker import NewBlocks
 MIN_FORECAST_ACCURACY = 0.5
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MAX_IDLE_REQUEST_COUNT = 4
+MAX_SYNCHRONOUS_REQUEST_COUNT = 8
 MIN_ECONOMICAL_ACCURACY = 0.4
 MAX_ACCURACY_RATIO = 0.6  # Of a wide guess to a plan that explains the same reads.
 DISPLACING_STREAK = 16
@@ -48,12 +49,18 @@ class Arbiter:
         self._is_covered = False  # That share is high for the target of the last read.
         self._accounts = Accounts(scheduler)
         self._streaks = Streaks()
+        self._mean_request_count = 0.0  # Of the misses that have overlapped the last fetched reads.
         self._next_duplicate_check_index = 0
 
     @property
     def _is_link_busy(self) -> bool:
         """Whether so many misses overlap that a guess takes bandwidth from them."""
         return self._scheduler.request_count > MAX_IDLE_REQUEST_COUNT
+
+    @property
+    def _is_reader_asynchronous(self) -> bool:
+        """Such a reader confirms a wide plan before any of its blocks has arrived, and gains little by it."""
+        return max(self._scheduler.request_count, self._mean_request_count) > MAX_SYNCHRONOUS_REQUEST_COUNT
 
     def score_plans(self, access: Access, blocks: NewBlocks, run_read_count: int) -> Observation:
         """Match a read against the plans, credit those that predicted it, and cancel redundant guesses.
@@ -95,8 +102,10 @@ class Arbiter:
                         plan.credit = 0  # Its skipped blocks would delay those of `best`.
         if blocks.needs_fetch and not is_replayed:
             self._reduce_replay_credit()
-        if blocks.needs_fetch and self._is_link_busy:
-            self._cancel_unaffordable_plans()
+        if blocks.needs_fetch:
+            self._mean_request_count += (scheduler.request_count - self._mean_request_count) / 16
+            if self._is_link_busy:
+                self._cancel_unaffordable_plans()
         priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
         if priority == Priority.LOOKAHEAD:
             for plan in plans:
@@ -135,6 +144,8 @@ class Arbiter:
         # Beside a known sequence, a guess has to explain other reads before it may fetch.
         is_guess = proposal.priority > Priority.LOOKAHEAD or proposal.initial_accuracy < 1
         is_funded = not (self._is_covered and is_guess and proposal.priority != Priority.RUN_LENGTH)
+        if proposal.priority in (Priority.SHIFT, Priority.DENSITY) and not proposal.is_confident:
+            is_funded &= not self._is_reader_asynchronous
         if not (is_funded and self._accounts.is_funded(proposal)):
             is_promising = proposal.is_confident or not is_guess
             if not (is_promising or self._accounts.get_account(proposal.source).trials.admit_attempt()):
@@ -183,6 +194,7 @@ class Arbiter:
         """Overlapping misses are cheap, and queue behind the blocks that a wide plan wastes."""
         price = get_link_price(self._scheduler)
         for plan in [plan for plan in self._scheduler.plans if plan.prediction.credit_per_access]:
+            plan.is_paused |= self._is_reader_asynchronous
             if (
                 plan.confirmed_count
                 and plan.wasted_count * plan.mean_match_blocks > price * plan.confirmed_count
