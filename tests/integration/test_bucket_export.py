@@ -29,6 +29,7 @@ class Prefix:
 
     def __init__(self, cluster, port, client):
         self.cluster, self.port, self.client, self.bucket = cluster, port, client, uuid.uuid4().hex
+        self.working_directory = None
         self.url = f"s3://{self.bucket}/archive"
         client.mkdir(self.bucket)
         self.call_s3("put_object", Key="archive-2/other", Body=b"other")
@@ -52,7 +53,9 @@ class Prefix:
     def run_pinch(self, command, location, *options, status=0, port=None, **variables):
         environment = self.cluster.environment | create_client_environment(port or self.port) | variables
         arguments = (self.url, location) if command == "publish" else (location, self.url)
-        result = self.cluster.run_pinch(command, *arguments, *options, environment=environment, check=False)
+        result = self.cluster.run_pinch(
+            command, *arguments, *options, environment=environment, check=False, cwd=self.working_directory
+        )
         assert result.returncode == status, result.stderr
         return result
 
@@ -121,6 +124,14 @@ def test_part_of_a_version_is_exported(cluster, prefix):
     prefix.run_pinch("verify", f"{label}/a", "--exclude", "a/d")
     prefix.run_pinch("export", f"{label}/e", "--delete")
     assert prefix.read_objects() == {"b/c": b"1", "e": b"3"}
+
+
+def test_url_is_not_taken_for_an_existing_directory(cluster, prefix, tmp_path):
+    label, local_path = cluster.publish_files({"a": b"1"}).label, f"s3:/{prefix.bucket}/archive/a"
+    prefix.working_directory = write_tree(tmp_path, {local_path: b"1"})
+    prefix.run_pinch("verify", label, "--skip-replicas", status=1)
+    prefix.run_pinch("export", label)
+    assert prefix.read_objects() == {"a": b"1"}
 
 
 def test_invalid_key_is_refused_before_any_change(cluster, prefix):

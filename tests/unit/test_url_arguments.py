@@ -6,7 +6,16 @@ import pytest
 from pinch.cli._group import group
 
 # These interpret a URL, or are no path. tests/integration/test_url_destinations.py runs them.
-INTERPRETED_METAVARS = ("NAME[@VERSION]", "NAME@VERSION", "[NAME]", "[SOURCE]", "[--] COMMAND...", "TEXT")
+INTERPRETED_METAVARS = (
+    "NAME[@VERSION]",
+    "NAME@VERSION",
+    "[NAME]",
+    "[SOURCE]",
+    "[--] COMMAND...",
+    "TEXT",
+    "ORIGIN",
+)
+BUCKET_PARAMETERS = [("export", "directory"), ("verify", "directory")]  # See test_bucket_export.py.
 URLS = [
     "s3://bucket/key",
     "S3://bucket",
@@ -35,7 +44,14 @@ def test_url_is_refused_although_such_a_path_exists(tmp_path, monkeypatch, comma
             return parameter.type_cast_value(context, [text] if is_sequence else text)
 
     monkeypatch.chdir(tmp_path)
+    accepts_bucket = any(
+        command is group.get_command(None, command_name) and parameter.name == parameter_name
+        for command_name, parameter_name in BUCKET_PARAMETERS
+    )
     for url in URLS:
+        if accepts_bucket and url.startswith("s3://"):
+            assert convert_text(url) == url
+            continue
         (path := tmp_path / url).parent.mkdir(parents=True, exist_ok=True)
         path.mkdir() if parameter.type.name == "directory" else path.write_text("kept")
         with pytest.raises(click.BadParameter, match="is a URL") as error:
