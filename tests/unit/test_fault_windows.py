@@ -58,9 +58,11 @@ def test_interleaved_scans_get_large_windows():
     assert touch_pages(FaultWindows(), [pages])[0] < 500
 
 
-def test_rows_that_are_read_in_turn_get_about_one_fault_for_each_block():
-    starts = [row * 300 + start for start in range(0, 250, 2) for row in range(384)]
-    fault_ratio, page_ratio = touch_pages(FaultWindows(), [range(start, start + 2) for start in starts])
+@pytest.mark.parametrize("page_count", [2, 5, 10])
+def test_rows_that_are_read_in_turn_get_about_one_fault_for_each_block(page_count):
+    starts = [row * 300 + start for start in range(0, 250, page_count) for row in range(384)]
+    ranges = [range(start, start + page_count) for start in starts]
+    fault_ratio, page_ratio = touch_pages(FaultWindows(), ranges)
     assert fault_ratio * len(starts) < 1.5 * 384 * 250 / 16
     assert page_ratio < 1.1
 

@@ -120,7 +120,7 @@ class AgentClient:
         return result
 
     def record_hit(self, file_id: int, offset: int, length: int, stream: int) -> None:
-        state = self.get_thread_state()
+        state = getattr(self._local, "state", None) or self.get_thread_state()
         stream = stream or state.stream
         if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
             state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))

@@ -18,7 +18,7 @@ MAX_WINDOW_BYTES = 1 << 20
 MAX_BACKWARD_BYTES = 128 << 10
 # Extents shorter than MIN_WINDOW_BYTES get an aligned window. It serves nearby lookups from the same block.
 ALIGNED_WINDOW_BYTES = BLOCK_BYTES // 2
-# It is a whole block if most faults are next to one of this many earlier windows, like rows read in turn.
+# A window ends with its block if most faults follow one of this many earlier windows, like rows read in turn.
 MAX_REMEMBERED_COUNT = 4096
 REVISIT_WEIGHT = 1 / 32
 MAX_RECENT_COUNT = 16
@@ -48,7 +48,7 @@ class FaultWindows:
         self._has_increased = True  # Since the last new extent.
         self._hold_count = 0
         self._recent: deque[FaultExtent] = deque(maxlen=MAX_RECENT_COUNT)  # Newest first.
-        self._half_ids: set[int] = set()  # Of aligned windows. All copies share it, to bound its memory.
+        self._window_ends: set[int] = set()  # All copies share it, to bound its memory.
         self._revisit_share = 0.0
 
     def copy_estimate(self) -> "FaultWindows":
@@ -79,26 +79,34 @@ class FaultWindows:
         """Record the part of a new window that is being read."""
         extent.start, extent.end = min(extent.start, start), max(extent.end, end)
         extent.recorded = range(start, end)
+        if len(self._window_ends) >= MAX_REMEMBERED_COUNT:
+            self._window_ends.clear()
+        self._window_ends.add((id(self) << 64) + end)
 
     def _start_extent(self, offset: int, is_estimate_fixed: bool) -> tuple[FaultExtent, int, int]:
         if not is_estimate_fixed:
             self._decrease_estimate()
-        if self._estimate_bytes > MIN_WINDOW_BYTES:
-            start, length = offset, round_to_pages(self._estimate_bytes)
+        is_long = self._estimate_bytes > MIN_WINDOW_BYTES
+        is_revisiting = self._is_revisiting(offset, is_long)
+        if is_long:
+            start, end = offset, offset + round_to_pages(self._estimate_bytes)
+            end += -end % BLOCK_BYTES * is_revisiting
         else:
-            length = round_to_pages(BLOCK_BYTES if self._is_revisiting(offset) else ALIGNED_WINDOW_BYTES)
+            length = round_to_pages(BLOCK_BYTES if is_revisiting else ALIGNED_WINDOW_BYTES)
             start = offset - offset % length
-        return FaultExtent(offset, offset, start + length), start, start + length
+            end = start + length
+        return FaultExtent(offset, offset, end), start, end
 
-    def _is_revisiting(self, offset: int) -> bool:
-        half_ids, half_id = self._half_ids, (id(self) << 32) + offset // ALIGNED_WINDOW_BYTES
-        is_adjacent = half_id - 1 in half_ids or half_id ^ 1 in half_ids
+    def _is_revisiting(self, offset: int, is_long: bool) -> bool:
+        """Whether most extents start at the end of an earlier window, or near it if they are short."""
+        ends, position = self._window_ends, (id(self) << 64) + offset
+        if is_long:
+            is_adjacent = position in ends
+        else:
+            start = position - offset % ALIGNED_WINDOW_BYTES
+            is_adjacent = start in ends or (start ^ ALIGNED_WINDOW_BYTES) + ALIGNED_WINDOW_BYTES in ends
         self._revisit_share += (is_adjacent - self._revisit_share) * REVISIT_WEIGHT
-        if len(half_ids) >= MAX_REMEMBERED_COUNT:
-            half_ids.clear()
-        is_revisiting = self._revisit_share > 1 / 2
-        half_ids.add(half_id | is_revisiting)  # That of the window's last half block.
-        return is_revisiting
+        return self._revisit_share > 1 / 2
 
     def _continue_extent(self, extent: FaultExtent, offset: int) -> tuple[int, int]:
         share_bytes = (extent.end - extent.start) * CONTINUATION_SHARE

@@ -15,7 +15,7 @@ class FileTable:
 
     def __init__(self, manifest: Manifest, record_count: int) -> None:
         self._manifest = manifest
-        self._files: dict[int, File] = {}
+        self.recent_files: dict[int, File] = {}
         self._record_count = min(record_count, manifest.root.item_count)
         self._records = mmap.mmap(-1, self._record_count * RECORD.size, mmap.MAP_PRIVATE)
 
@@ -33,7 +33,7 @@ class FileTable:
             )
 
     def get_file(self, node_id: int) -> File:
-        if (file := self._files.get(node_id)) and file.path:
+        if (file := self.recent_files.get(node_id)) and file.path:
             return file
         file = self._manifest.get_file(node_id - 1)
         assert file is not None
@@ -41,7 +41,7 @@ class FileTable:
 
     def get_attributes(self, node_id: int) -> File:
         """Like `get_file`, but the path and the digests may be empty unless the file is inline."""
-        if file := self._files.get(node_id):
+        if file := self.recent_files.get(node_id):
             return file
         record_id, mode, _, size, mtime_ns = self._get_record(node_id)
         if record_id != node_id:
@@ -57,7 +57,7 @@ class FileTable:
         return RECORD.unpack_from(self._records, node_id % self._record_count * RECORD.size)
 
     def _cache_file(self, file: File) -> File:
-        if len(self._files) >= MAX_FILE_COUNT:
-            self._files.clear()
-        self._files[file.ordinal + 1] = file
+        if len(self.recent_files) >= MAX_FILE_COUNT:
+            self.recent_files.clear()
+        self.recent_files[file.ordinal + 1] = file
         return file

@@ -57,6 +57,7 @@ class Operations:
         # A sandbox's kernel without readahead may send a process's own read as if it were the page cache's.
         self._reads.may_decline_readahead = bool(negotiated_flags & kernel.FUSE_ASYNC_READ)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
+        self.answer_hit = self._reads.answer_hit
         self.pushes = self._reads.pushes
         self._scans = self._reads.scans
         self._server_thread_ids = threads.thread_ids

@@ -4,11 +4,11 @@ import errno
 import functools
 import mmap
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
-from pinch.common.errors import ReadaheadDeclinedError
+from pinch.common.errors import PinchError, ReadaheadDeclinedError
 from pinch.model.manifest import File
-from pinch.worker.client.reader import VersionReader
+from pinch.worker.client.reader import VersionReader, join_pieces
 from pinch.worker.mount.filesystem.faults import PageFaults
 from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.handles import OpenHandles
@@ -18,11 +18,12 @@ from pinch.worker.mount.filesystem.scans import Scans
 from pinch.worker.mount.filesystem.speculation import read_kernel_readahead
 from pinch.worker.mount.filesystem.writes import SCANNING_HANDLE, WriteOperations
 from pinch.worker.mount.fuse import kernel
-from pinch.worker.mount.fuse.kernel import OperationError
+from pinch.worker.mount.fuse.kernel import FUSE_READ_LOCKOWNER, OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
 
 MIN_LARGE_READ_BYTES = 128 << 10
 MAX_DECLINED_RANGE_COUNT = 1024
+READ_OPCODE, unpack_read_request = int(kernel.Opcode.READ), kernel.READ_REQUEST.unpack_from
 
 ReadFile = Callable[[File, int, int, int], bytes | memoryview]  # file, offset, length, thread ID
 
@@ -42,6 +43,7 @@ class ReadOperation:
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
+        self._files = files
         self._get_file = files.get_attributes
         self._threads = threads
         self._faults = PageFaults(reader, writes, files, readahead)
@@ -51,9 +53,46 @@ class ReadOperation:
         self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)
 
+    def answer_hit(self, request: memoryview, descriptor: int, thread_ids: Container[int] | None) -> bool:
+        """Answer `request` if it reads cached bytes for a short `read` call or for the server's readahead.
+
+        Those are most requests, and each call in a cold interpreter costs 1 to 2 µs (journal/small-reads.md).
+        If `thread_ids` is given, the `read` calls of other threads are not answered.
+        """
+        opcode, unique, node_id, thread_id, offset, size, flags = unpack_read_request(request)
+        if opcode != READ_OPCODE or node_id in self._nodes:
+            return False
+        if flags & FUSE_READ_LOCKOWNER:
+            direct = self.scans.direct_files.get(node_id)
+            if (
+                not direct
+                or size >= MIN_LARGE_READ_BYTES
+                or not (thread_ids is None or thread_id in thread_ids)
+            ):
+                return False
+            file_bytes = direct.size
+        elif thread_id in self._threads.thread_ids and (file := self._files.recent_files.get(node_id)):
+            direct, file_bytes = None, file.entry.size  # The window is recorded already.
+        else:
+            return False
+        reader, length = self._reader, size if offset + size <= file_bytes else file_bytes - offset
+        arena, file_id = reader.client.arena, reader.file_id_base + node_id - 1
+        data = arena.copy_range(file_id, offset, length, join_pieces) if length > 0 else b""
+        if data is None or arena.failure_flag[0]:
+            return False
+        if direct and data:
+            try:
+                reader.record_read(direct.file, offset, length, thread_id)
+            except PinchError:  # `read_file` meets it again, and its caller handles it.
+                return False
+        kernel.send_reply(descriptor, unique, data)
+        if direct:
+            self.scans.record_direct_read(node_id, offset, size)
+        return True
+
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         handle, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
-        if not flags & kernel.FUSE_READ_LOCKOWNER:
+        if not flags & FUSE_READ_LOCKOWNER:
             return self._read_pages(node_id, handle, offset, size, thread_id)
         if node_id in self._nodes:
             return self._read_range(node_id, offset, size, thread_id, self._reader.read)

@@ -72,6 +72,7 @@ class FileKind:
 @dataclass(slots=True)
 class DirectFile:
     kind: FileKind
+    file: File
     size: int
     next_offset: int = 0
 
@@ -129,7 +130,7 @@ class Scans:
             kind.cached_open_count += 1
             return True
         kind.add_direct_open(size)
-        self.direct_files[node_id] = DirectFile(kind, size)
+        self.direct_files[node_id] = DirectFile(kind, file, size)
         return False
 
     def end_scan(self, node_id: int) -> None:

@@ -24,6 +24,7 @@ ENTRY_OUT = struct.Struct("<QQQQ8x")  # node ID, generation, entry and attribute
 ATTRIBUTES_OUT = struct.Struct("<Q8x")  # lifetime; ATTRIBUTES follow
 OPEN_OUT = struct.Struct("<QI4x")  # handle, flags
 READ_IN = struct.Struct("<QQII")  # handle, offset, size, flags
+READ_REQUEST = struct.Struct(IN_HEADER.format + "8xQII")  # IN_HEADER, and READ_IN without the handle
 OPEN_IN = ACCESS_IN = struct.Struct("<I")  # flags
 FALLOCATE_IN = struct.Struct("<8xQQI4x")  # offset, length, mode
 HANDLE = NODE_ID = struct.Struct("<Q")
