@@ -62,8 +62,11 @@ class FaultWindows:
 
         `is_estimate_fixed` is for a reader whose continuations are hidden by pushed pages.
         """
+        # While the estimate fits, a fault near an extent is more likely the start of another one.
+        gap_bytes = 2 * mmap.PAGESIZE if self._hold_count else BLOCK_BYTES
+        low, high = offset - gap_bytes, offset + gap_bytes
         for index, extent in enumerate(self._recent):
-            if extent.start - BLOCK_BYTES < offset < extent.end + BLOCK_BYTES:
+            if low < extent.end and extent.start < high:
                 if offset in extent.recorded:  # The reader has overtaken the readahead.
                     return extent, offset, extent.recorded.stop
                 if not extent.start <= offset < extent.end:
