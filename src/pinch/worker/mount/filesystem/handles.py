@@ -40,8 +40,8 @@ class OpenHandles:
 
     def store_content(self, node_id: int, content: bytes) -> None:
         """This overwrites dirty pages, and waits uninterruptibly for a page whose READ is unanswered."""
-        self._notify_kernel(kernel.pack_store(node_id, content))
+        self._notify_kernel(kernel.pack_store_header(node_id, len(content)), content)
 
-    def _notify_kernel(self, notification: bytes) -> None:
+    def _notify_kernel(self, *pieces: bytes) -> None:
         with contextlib.suppress(OSError):  # The kernel has forgotten the file, or the mount has ended.
-            os.write(self._descriptor, notification)
+            os.writev(self._descriptor, pieces)

@@ -86,8 +86,10 @@ def pack_invalidation(node_id: int) -> bytes:
     return pack_notification(NOTIFY_INVALIDATE_INODE, INVALIDATE_INODE_OUT.pack(node_id, 0, 0))
 
 
-def pack_store(node_id: int, content: bytes) -> bytes:
-    return pack_notification(NOTIFY_STORE, STORE_OUT.pack(node_id, 0, len(content)) + content)
+def pack_store_header(node_id: int, length: int) -> bytes:
+    """The file's first `length` bytes follow."""
+    header = OUT_HEADER.pack(OUT_HEADER.size + STORE_OUT.size + length, NOTIFY_STORE, 0)
+    return header + STORE_OUT.pack(node_id, 0, length)
 
 
 def round_up_to_page(length: int) -> int:
