@@ -3,7 +3,9 @@
 import math
 import random
 from collections.abc import Callable, Container, Sequence
-from typing import Generic, NamedTuple, Protocol, TypeVar
+from typing import Generic, Protocol, TypeVar
+
+import msgspec
 
 from pinch.model.chunk_request import MAX_LOAD_PERCENT, MAX_PEER_REQUEST_BLOCKS
 from pinch.model.placement import ClusterMap, StorageNode
@@ -35,7 +37,7 @@ class SourceState(Protocol):
 S = TypeVar("S", bound=SourceState)
 
 
-class Route(NamedTuple, Generic[S]):
+class Route(msgspec.Struct, Generic[S], frozen=True):
     source: S
     replica_name: str | None = None  # None for a cache or a peer.
     replica_index: int | None = None  # For a cache of the tier: which of the chunk's read nodes it asks.

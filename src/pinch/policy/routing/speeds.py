@@ -1,7 +1,8 @@
 """Finds the nodes that answer much more slowly than the others (journal/slow-nodes.md)."""
 
 import math
-from typing import NamedTuple
+
+import msgspec
 
 NOMINAL_BLOCKS_PER_SECOND = 2000  # A node's 1 Gbit/s. It converts a round trip into blocks.
 MIN_ROUND_TRIP_BLOCKS = 4
@@ -13,7 +14,7 @@ HALF_LIFE_SECONDS = 10  # Of a slowdown without new responses. The node is then 
 CLUSTER_SAMPLE_WEIGHT = 1 / 32
 
 
-class Estimate(NamedTuple):
+class Estimate(msgspec.Struct, frozen=True, gc=False):
     slowdown: float
     time: float
     is_suspect: bool = False

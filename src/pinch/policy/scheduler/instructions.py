@@ -6,7 +6,7 @@ A transfer names one extent: adjacent blocks of one chunk, with a slot for each.
 import msgspec
 
 
-class Transfer(msgspec.Struct, frozen=True, gc=False):
+class ExtentTransfer(msgspec.Struct, frozen=True, gc=False):
     first_key: int
     slots: list[int]
 
@@ -15,20 +15,20 @@ class Transfer(msgspec.Struct, frozen=True, gc=False):
         return range(self.first_key, self.first_key + len(self.slots))
 
 
-class Fetch(Transfer, frozen=True):
+class Fetch(ExtentTransfer, frozen=True):
     """Fill `slots` from the network, then call `complete_blocks` or `fail_blocks`."""
 
     is_demand: bool
 
 
-class Load(Transfer, frozen=True):
+class Load(ExtentTransfer, frozen=True):
     """Copy blocks from disk to memory and verify them, then call `complete_load`."""
 
     disk_slots: list[int]
     is_demand: bool
 
 
-class Spill(Transfer, frozen=True):
+class Spill(ExtentTransfer, frozen=True):
     """Copy blocks from memory to disk, then call `complete_spill`."""
 
     disk_slots: list[int]

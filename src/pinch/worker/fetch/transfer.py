@@ -3,8 +3,10 @@
 import math
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Protocol
+
+import msgspec
+from msgspec import field
 
 from pinch.common.transport.sources import Source
 from pinch.model.chunk_request import Holder, RangeRequest
@@ -51,8 +53,7 @@ class Receiver(Protocol):
         """An awaited block is late. If `is_final`, the transfer has ended without it."""
 
 
-@dataclass(slots=True, eq=False)
-class Transfer:
+class Transfer(msgspec.Struct, eq=False):
     origin: Origin
     chunk: ChunkReference
     missing_indexes: range  # Blocks are verified in order, so only its start changes.
@@ -122,7 +123,7 @@ class Transfer:
         )
 
 
-class Attempt(NamedTuple):
+class Attempt(msgspec.Struct, frozen=True):
     """One request for a transfer's missing blocks."""
 
     transfer: Transfer
