@@ -55,6 +55,7 @@ class Plan(EntrySequence):
         self.origin = origin  # The scheduler's block clock at position 0.
         self.last_access_index = access_index  # When it was started or last matched.
         self.last_stream = -1  # That of its last match.
+        self.stream_match_count = 0  # The consecutive matches of `last_stream`.
         self.positions: dict[int, tuple[int, int]] = {}  # Each stream's last access index and position.
         self.match_interval = 0  # The accesses from its second last match to its last.
         self.credit: float = prediction.initial_blocks  # The most entries that may be pinned.

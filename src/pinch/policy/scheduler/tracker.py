@@ -24,6 +24,7 @@ ENTRIES_PER_CONFIRMED_BLOCK = 16
 MAX_EXTENSION_ENTRY_COUNT = 256
 MAX_UPDATE_CHUNK_COUNT = 64
 REORDER_COUNT_PER_STREAM = 6
+MIN_SOLE_MATCH_COUNT = 3
 BATCH_READ_COUNT = 64  # What one worker of a pool may read while the others wait.
 
 
@@ -140,7 +141,9 @@ class PlanTracker:
             plan.has_pinned_read &= not used & ~pinned
         plan.has_explained_read = used_count == blocks.uncached_count
         reorder_count = 0
-        if stream_count > 1:
+        # Entries that wait for other threads must not use up the window of the only reader that follows it.
+        is_overtaken = blocks.is_absent and plan.stream_match_count >= MIN_SOLE_MATCH_COUNT and not is_pooled
+        if stream_count > 1 and not is_overtaken:
             reorder_count = (BATCH_READ_COUNT if is_pooled else REORDER_COUNT_PER_STREAM) * stream_count
             # An entry that has waited while the whole memory tier was read is not worth its slot.
             reorder_count = min(reorder_count, int(self.cache.slot_count / plan.mean_match_blocks))
@@ -276,7 +279,10 @@ class PlanTracker:
             if other.last_access_index > plan.last_access_index or count <= 0:
                 return
             is_current = other.last_access_index == plan.last_access_index and other.has_explained_read
-            if is_current or (other.is_trusted and other.prediction.priority <= plan.prediction.priority):
+            is_known = other.is_trusted and (
+                other.prediction.knows_reuse or not other.prediction.may_omit_hits
+            )
+            if is_current or (is_known and other.prediction.priority <= plan.prediction.priority):
                 continue
             pinned_count = other.pinned_count
             if (taken_count := min(count, (pinned_count - plan.pinned_count) // 2)) >= BATCH_BLOCKS:
@@ -299,7 +305,9 @@ class PlanTracker:
         return is_shared and prediction.knows_reuse and prediction.is_exhaustive
 
     def _record_match(self, plan: Plan) -> None:
-        stream = plan.last_stream = self.streams.order[0]
+        stream = self.streams.order[0]
+        plan.stream_match_count = plan.stream_match_count + 1 if stream == plan.last_stream else 1
+        plan.last_stream = stream
         access_index = self.streams.access_index
         if len(plan.positions) >= MAX_STREAM_COUNT:
             plan.positions.clear()
