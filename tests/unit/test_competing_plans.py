@@ -2,7 +2,10 @@
 
 import random
 
+from pinch.model.access import get_block_keys
+from pinch.policy.predictors.base import Priority
 from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
@@ -59,3 +62,20 @@ def test_sparse_sweeps_of_two_arrays_in_one_file_are_streamed():
     rows = sorted(random.Random(0).sample(range(1500), 300))
     reads = [Read(b"a.bin", start + row * 50_000, 50_000, 0.002) for row in rows for start in (0, 200 * MIB)]
     assert create_simulation().run(reads).miss_count < len(reads) / 10
+
+
+def test_entries_that_the_only_follower_has_skipped_do_not_wait_for_other_threads():
+    """They took the plan's share of the slots, so each further read missed."""
+    scheduler, file = create_simulation().scheduler, MANIFEST.find_file(b"a.bin")
+    for stream in range(8):
+        scheduler.record_read(stream, get_block_keys(file.ordinal, (100 + stream) * MIB, 1))
+    plan = scheduler.start_plan(Prediction("scan", Priority.RUN_LENGTH, iter([(file, 0, 8 * MIB)]), 16), 0)
+    for index in (0, 1, 40, 41, 42):
+        blocks = scheduler.record_read(0, get_block_keys(file.ordinal, index * 64 * KIB, 1))
+        scheduler.match_plan(plan, blocks, 0)
+    assert plan.head == 43
+
+
+def test_data_that_follows_a_header_is_fetched_with_it():
+    reads = [Read(b"a.bin", 0, 4 * KIB, 0), Read(b"a.bin", 4 * KIB, MIB, 0.02)]
+    assert create_simulation().run(reads).miss_count == 1

@@ -13,6 +13,7 @@ from pinch.policy.predictors.paths import MAX_KIND_COUNT, get_kind
 from pinch.policy.scheduler.plan import Prediction
 
 MAX_CHILD_COUNT = 16
+HEAD_BLOCKS = 17  # The first request of a large read after a header.
 
 
 class DirectoryPredictor:
@@ -44,6 +45,8 @@ class DirectoryPredictor:
 
     def _iterate_directory(self, current: File, max_blocks: int) -> Iterator[Extent | None]:
         """Yield the small files of a small directory, and both ends of its large ones."""
+        if self._history.link.spare_blocks >= 4 * HEAD_BLOCKS:  # The data often follows the header.
+            yield current, 0, HEAD_BLOCKS * BLOCK_BYTES
         siblings = yield from wait_for_pages(self._list_siblings, current)
         for file in (current, *sorted(siblings, key=lambda sibling: sibling.entry.size)):
             size = file.entry.size
