@@ -292,6 +292,15 @@ def test_prefetch_from_a_slow_disk_tier_drops_no_block():
     assert scheduler.cache.find_absent_key(keys) is None
 
 
+def test_large_tier_still_spills_to_a_slow_disk():
+    """Only a job can show that the disk is fast again."""
+    scheduler = Scheduler(divide_budget(1024 * MIB, 512 * MIB))
+    scheduler.cache.disk_speed.record_job(4096, 100, 1)
+    for start in range(0, 2 * scheduler.cache.slot_count, 16):
+        read_blocks(scheduler, range(start, start + 16))
+    assert scheduler.cache.disk_block_count > scheduler.cache.slot_count / 2
+
+
 def test_next_ranges_follow_each_stream_in_the_plan():
     scheduler, file = Scheduler(divide_budget(64 * MIB, 64 * MIB)), MANIFEST.find_file(b"data")
     ranges = [(file.ordinal, index * MIB + offset, 100) for index in range(2000) for offset in (7, 500)]

@@ -318,6 +318,7 @@ class Cache:
         """Evict ahead of need, moving the victims that may be read again to disk."""
         self.peak_slot_count = max(self.peak_slot_count, self.memory_block_count + self._disk.used_count)
         count = self.free_target - self.memory.free_count - self.spilling_count
+        min_count = min(self.free_target // 4, SPILL_BATCH_BLOCKS, self.disk_speed.max_backlog_blocks // 2)
         if self.disk_speed.is_slow:  # A load saves a fetch now, and a spill only may.
             count = min(
                 count, self.disk_speed.max_backlog_blocks - self.spilling_count - 2 * self.loading_count
@@ -326,7 +327,7 @@ class Cache:
         early_count = (
             min(self.evictable.block_count, self._count_early_spills()) if self.is_disk_buffered else 0
         )
-        if max(count, early_count) < max(min(self.free_target // 4, SPILL_BATCH_BLOCKS), 1):
+        if max(count, early_count) < max(min_count, 1):
             return
         count, is_kept = max(count, early_count), early_count > count or not is_future_known()
         while count > 0 and self.evictable.block_count:
