@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 import random
 import socket
 import ssl
@@ -13,8 +14,8 @@ from hypothesis import strategies as st
 
 from pinch.common.transport import tls_transport
 from pinch.common.transport.listener import Listener
-from pinch.common.transport.send_threads import SendThreads
-from pinch.common.transport.tls_transport import TLS_RECORD_BYTES, DeferredBuffer, create_node_context
+from pinch.common.transport.send_threads import DeferredBuffer, SendThreads
+from pinch.common.transport.tls_transport import TLS_RECORD_BYTES, create_node_context
 from pinch.tools.cluster.ports import reserve_port
 from tests.support.waiting import TIMEOUT_SECONDS
 from tests.unit.test_listener import HOST, create_contexts
@@ -85,7 +86,7 @@ def test_close_sends_buffered_data_and_reports_the_loss_once(contexts):
         def connection_made(self, transport):
             super().connection_made(transport)
             transport.write(data)
-            transport.write(DeferredBuffer(len(data), lambda: data))
+            transport.write(DeferredBuffer(len(data), io.BytesIO(data).readinto))
             transport.write(b"end")
             transport.close()
             transport.write(b"ignored")

@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from queue import SimpleQueue
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from pinch.common.system.resources import count_usable_cpus
 
@@ -18,6 +19,39 @@ SAMPLE_SECONDS = 0.1
 MIN_CPU_UTILIZATION = 0.6  # Of the process, in cores.
 
 T = TypeVar("T")
+
+
+class DeferredBuffer:
+    """Data that a send thread loads just before it encrypts it. An OSError aborts the connection."""
+
+    # Zeroing a new buffer would hold the interpreter lock for longer than all else in a request.
+    _free_buffers: ClassVar[deque[bytearray]] = deque(maxlen=CALLS_PER_THREAD * MAX_THREAD_COUNT)
+
+    def __init__(self, size: int, load_data: Callable[[memoryview], None]) -> None:
+        """load_data must overwrite its whole argument, which holds an earlier response."""
+        self._buffer: bytearray | None = None
+        self._size = size
+        self._load_data = load_data
+
+    def __len__(self) -> int:
+        return self._size
+
+    def __del__(self) -> None:
+        if self._buffer is not None:
+            self._free_buffers.append(self._buffer)
+
+    def get_data(self) -> memoryview:
+        """The result is valid as long as this object exists."""
+        if self._buffer is None:
+            try:
+                buffer = self._free_buffers.pop()
+            except IndexError:
+                buffer = bytearray()
+            if len(buffer) < self._size:
+                buffer = bytearray(self._size)
+            self._load_data(memoryview(buffer)[: self._size])
+            self._buffer = buffer
+        return memoryview(self._buffer)[: self._size]
 
 
 class SendThreads:

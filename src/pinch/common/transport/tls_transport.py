@@ -17,7 +17,7 @@ from typing import cast
 
 from OpenSSL import SSL
 
-from pinch.common.transport.send_threads import MIN_BUFFER_BYTES, send_threads
+from pinch.common.transport.send_threads import MIN_BUFFER_BYTES, DeferredBuffer, send_threads
 
 TLS_RECORD_BYTES = 16 << 10
 RECORDS_PER_EVENT = 16
@@ -27,23 +27,6 @@ CLOSE_TIMEOUT_SECONDS = 30
 SSL_MODE_ENABLE_PARTIAL_WRITE = 1
 
 Buffer = bytes | bytearray | memoryview
-
-
-class DeferredBuffer:
-    """Data that a send thread loads just before it encrypts it. An OSError aborts the connection."""
-
-    def __init__(self, size: int, load_data: Callable[[], Buffer]) -> None:
-        self._size = size
-        self._load_data = load_data
-        self._data: Buffer | None = None
-
-    def __len__(self) -> int:
-        return self._size
-
-    def get_data(self) -> Buffer:
-        if self._data is None:
-            self._data = self._load_data()
-        return self._data
 
 
 def create_node_context(certificate_file: Path, key_file: Path) -> SSL.Context:

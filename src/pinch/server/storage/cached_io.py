@@ -17,7 +17,7 @@ _OPEN_HOW = (ctypes.c_uint64 * 3)(os.O_RDONLY | os.O_CLOEXEC | os.O_NONBLOCK, 0,
 _SERVED_FILESYSTEM_TYPES = ("fuse", "nfs", "cifs", "smb", "ceph", "9p", "virtiofs", "lustre")
 ACCESS_BYTES = 128 << 10  # What a throttled read has in the disk's queue.
 
-_libc = ctypes.CDLL(None)
+_libc = ctypes.PyDLL(None)  # These calls do not block, and waiting for the interpreter lock takes longer.
 _libc.mmap.restype = ctypes.c_void_p
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64)
 _libc.mincore.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)

@@ -14,10 +14,10 @@ import msgspec
 
 from pinch.common.errors import PinchError
 from pinch.common.system.linux import TCP_NOTSENT_LOWAT
-from pinch.common.transport.send_threads import send_threads
+from pinch.common.transport.send_threads import DeferredBuffer, send_threads
 from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
-from pinch.common.transport.tls_transport import DeferredBuffer, TlsTransport
+from pinch.common.transport.tls_transport import TlsTransport
 from pinch.model.chunk_request import REDIRECT_STATUS, RangeRequest
 from pinch.model.chunk_serving import format_response_head
 from pinch.model.digest import BLOCK_BYTES

@@ -12,8 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
-from pinch.common.transport.send_threads import MIN_BUFFER_BYTES
-from pinch.common.transport.tls_transport import DeferredBuffer
+from pinch.common.transport.send_threads import MIN_BUFFER_BYTES, DeferredBuffer
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Offer, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
@@ -108,19 +107,18 @@ class BlockRange:
         buffer: bytearray | DeferredBuffer
         if may_defer and size >= MIN_BUFFER_BYTES and is_resident(self.descriptor, self.offset, size):
             buffer = DeferredBuffer(
-                len(prefix) + size, partial(self._read_buffer, BlockingIO(), prefix, self.offset, size)
+                len(prefix) + size, partial(self._fill_buffer, BlockingIO(), prefix, self.offset)
             )
         else:
-            buffer = self._read_buffer(io, prefix, self.offset, size)
+            buffer = bytearray(len(prefix) + size)
+            self._fill_buffer(io, prefix, self.offset, memoryview(buffer))
         self.offset += size
         self.remaining_bytes -= size
         return buffer
 
-    def _read_buffer(self, io: FileIO, prefix: bytes, offset: int, size: int) -> bytearray:
-        buffer = bytearray(len(prefix) + size)
+    def _fill_buffer(self, io: FileIO, prefix: bytes, offset: int, buffer: memoryview) -> None:
         buffer[: len(prefix)] = prefix
-        io.read_into(self.descriptor, memoryview(buffer)[len(prefix) :], offset)
-        return buffer
+        io.read_into(self.descriptor, buffer[len(prefix) :], offset)
 
 
 class PaddingRange(BlockRange):
@@ -129,8 +127,8 @@ class PaddingRange(BlockRange):
         offsets = locate_blocks(request, CHUNK_BYTES)
         self.offset, self.remaining_bytes = offsets.start, len(offsets)
 
-    def _read_buffer(self, io: FileIO, prefix: bytes, offset: int, size: int) -> bytearray:
-        return bytearray(prefix) + bytes(size)
+    def _fill_buffer(self, io: FileIO, prefix: bytes, offset: int, buffer: memoryview) -> None:
+        buffer[:] = prefix.ljust(len(buffer), b"\0")
 
 
 class ChunkReader:
