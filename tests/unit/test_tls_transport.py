@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import io
 import random
 import socket
 import ssl
@@ -14,7 +13,6 @@ from hypothesis import strategies as st
 
 from pinch.common.transport import tls_transport
 from pinch.common.transport.listener import Listener
-from pinch.common.transport.send_threads import DeferredBuffer, SendThreads
 from pinch.common.transport.tls_transport import TLS_RECORD_BYTES, create_node_context
 from pinch.tools.cluster.ports import reserve_port
 from tests.support.waiting import TIMEOUT_SECONDS
@@ -26,18 +24,6 @@ WRITE_SIZES = st.sampled_from([0, 1, TLS_RECORD_BYTES, 17 * TLS_RECORD_BYTES]) |
 @pytest.fixture(scope="module")
 def contexts(tmp_path_factory):
     return create_contexts(tmp_path_factory.mktemp("credentials"))
-
-
-@pytest.fixture(scope="module", autouse=True, params=["event loop", "threads", "either"])
-def choose_sender(request):
-    """Buffers of any size may go to a thread."""
-    threads, generator = SendThreads(4), random.Random(0)
-    probability = {"event loop": 0, "threads": 1, "either": 0.5}[request.param]
-    threads.has_free_thread = lambda: generator.random() < probability
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(tls_transport, "send_threads", threads)
-        patch.setattr(tls_transport, "MIN_BUFFER_BYTES", 1)
-        yield
 
 
 class EchoProtocol(asyncio.Protocol):
@@ -86,7 +72,6 @@ def test_close_sends_buffered_data_and_reports_the_loss_once(contexts):
         def connection_made(self, transport):
             super().connection_made(transport)
             transport.write(data)
-            transport.write(DeferredBuffer(len(data), io.BytesIO(data).readinto))
             transport.write(b"end")
             transport.close()
             transport.write(b"ignored")
@@ -108,36 +93,10 @@ def test_close_sends_buffered_data_and_reports_the_loss_once(contexts):
             return stream.read()
 
     async def read_all(port):
-        assert await asyncio.to_thread(read_stream, port) == 2 * data + b"end"
+        assert await asyncio.to_thread(read_stream, port) == data + b"end"
 
     run_client(contexts[0], ClosingProtocol, read_all)
     assert events == ["paused", "lost"]
-
-
-@pytest.mark.parametrize("is_aborted_by_server", [False, True])
-def test_abort_during_a_write_reports_the_loss_once(contexts, is_aborted_by_server):
-    losses, is_lost = [], asyncio.Event()
-
-    class WritingProtocol(EchoProtocol):
-        def data_received(self, data):
-            self.transport.write(bytes(8 << 20))
-            if is_aborted_by_server:
-                self.transport.abort()
-
-        def connection_lost(self, exc):
-            losses.append(exc)
-            is_lost.set()
-
-    async def abandon_response(port):
-        reader, writer = await asyncio.open_connection(HOST, port, ssl=contexts[1])
-        writer.write(b"request")
-        with contextlib.suppress(OSError):
-            await reader.read(1)
-        writer.transport.abort()
-        await is_lost.wait()
-
-    run_client(contexts[0], WritingProtocol, abandon_response)
-    assert losses == [None]
 
 
 @pytest.mark.parametrize("message", [b"", b"GET / HTTP/1.1\r\n\r\n"])

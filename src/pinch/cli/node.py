@@ -50,7 +50,7 @@ def command() -> None:
     type=click.IntRange(1, MAX_NODE_COUNT),
     metavar="COUNT",
     help="Treat each entry as a machine with COUNT nodes: NAME.0 at PORT, NAME.1 at PORT + 1, and so on. "
-    "A node uses one disk, and as many cores as it needs.",
+    "A node uses one core and one disk.",
 )
 def add_nodes(
     directory: Path,

@@ -8,16 +8,12 @@ pyOpenSSL uses the OpenSSL of `cryptography`, whose AES-GCM is twice as fast as 
 import asyncio
 import contextlib
 import socket
-import threading
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import cast
 
 from OpenSSL import SSL
-
-from pinch.common.transport.send_threads import MIN_BUFFER_BYTES, DeferredBuffer, send_threads
 
 TLS_RECORD_BYTES = 16 << 10
 RECORDS_PER_EVENT = 16
@@ -57,9 +53,7 @@ class TlsTransport(asyncio.Transport):
         self._tls = SSL.Connection(context, connection)
         self._tls.set_accept_state()
         self._protocol = protocol
-        self._unsent_buffers: deque[Buffer | DeferredBuffer] = (
-            deque()
-        )  # OpenSSL knows its position in the first.
+        self._unsent_buffers: deque[Buffer] = deque()  # OpenSSL knows how much of the first it has sent.
         self._unsent_bytes = 0
         self._max_unsent_bytes = DEFAULT_WRITE_BUFFER_BYTES
         self._is_connected = False
@@ -67,9 +61,6 @@ class TlsTransport(asyncio.Transport):
         self._is_writing_paused = False
         self._is_handling_event = False
         self._is_corked = False
-        self._is_sending_in_thread = False  # Meanwhile the event loop must not use `_tls`.
-        self._thread_lock = threading.Lock()  # Keeps the descriptor open for that thread.
-        self._has_deferred_input = False
         self._abort_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_SECONDS, self.abort)
         self._loop.add_reader(connection.fileno(), self._handle_event, self._advance_handshake)
 
@@ -83,7 +74,6 @@ class TlsTransport(asyncio.Transport):
         return self._is_closing
 
     def pause_reading(self) -> None:
-        self._has_deferred_input = False
         if not self._is_closing:
             self._loop.remove_reader(self._socket.fileno())
 
@@ -98,16 +88,15 @@ class TlsTransport(asyncio.Transport):
         """`low` is ignored: writing resumes when the buffer is empty."""
         self._max_unsent_bytes = DEFAULT_WRITE_BUFFER_BYTES if high is None else high
 
-    def write(self, data: Buffer | DeferredBuffer) -> None:
+    def write(self, data: Buffer) -> None:
         """`data` is not copied, so the caller must not modify it afterwards."""
         if self._is_closing or not data:
             return
-        is_threaded = not self._unsent_buffers and self._should_use_thread(data)
-        if not (self._unsent_buffers or is_threaded):
+        if not self._unsent_buffers:
             if len(data) > TLS_RECORD_BYTES:
                 self._set_corked(True)
             try:
-                self._tls.send(cast(Buffer, data))
+                self._tls.send(data)
                 return
             except SSL.WantWriteError:
                 self._loop.add_writer(self._socket.fileno(), self._handle_event, self._send_buffers)
@@ -119,8 +108,6 @@ class TlsTransport(asyncio.Transport):
                     self._set_corked(False)
         self._unsent_buffers.append(data)
         self._unsent_bytes += len(data)
-        if is_threaded:
-            self._start_threaded_send()
         if self._unsent_bytes > self._max_unsent_bytes and not self._is_writing_paused:
             self._is_writing_paused = True
             self._protocol.pause_writing()
@@ -140,8 +127,7 @@ class TlsTransport(asyncio.Transport):
         self._abort_timer.cancel()
         self._loop.remove_reader(descriptor)
         self._loop.remove_writer(descriptor)
-        with self._thread_lock:
-            self._socket.close()
+        self._socket.close()
         self._unsent_buffers.clear()
         self._unsent_bytes = 0
         if self._is_connected:
@@ -182,10 +168,6 @@ class TlsTransport(asyncio.Transport):
 
     def _receive_records(self) -> None:
         """Each `recv` takes one whole record, so none stays inside OpenSSL, where epoll would miss it."""
-        if self._is_sending_in_thread:
-            self.pause_reading()
-            self._has_deferred_input = True
-            return
         records = []
         try:
             for _ in range(RECORDS_PER_EVENT):
@@ -199,16 +181,11 @@ class TlsTransport(asyncio.Transport):
                 self._protocol.data_received(b"".join(records))
 
     def _send_buffers(self) -> None:
+        self._set_corked(True)
         while self._unsent_buffers:
-            if self._is_sending_in_thread or self._should_use_thread(self._unsent_buffers[0]):
-                self._loop.remove_writer(self._socket.fileno())
-                self._start_threaded_send()
-                return
-            self._set_corked(True)
             try:
-                self._tls.send(cast(Buffer, self._unsent_buffers[0]))
+                self._tls.send(self._unsent_buffers[0])
             except SSL.WantWriteError:
-                self._loop.add_writer(self._socket.fileno(), self._handle_event, self._send_buffers)
                 return
             self._unsent_bytes -= len(self._unsent_buffers.popleft())
         self._loop.remove_writer(self._socket.fileno())
@@ -219,46 +196,6 @@ class TlsTransport(asyncio.Transport):
         elif self._is_writing_paused:
             self._is_writing_paused = False
             self._protocol.resume_writing()
-
-    def _should_use_thread(self, data: Buffer | DeferredBuffer) -> bool:
-        return isinstance(data, DeferredBuffer) or (
-            len(data) >= MIN_BUFFER_BYTES and send_threads.has_free_thread()
-        )
-
-    def _start_threaded_send(self) -> None:
-        if not self._is_sending_in_thread:
-            self._is_sending_in_thread = True
-            send_data = partial(self._send_in_thread, self._unsent_buffers[0])
-            send_threads.submit_call(send_data, self._finish_threaded_send)
-
-    def _send_in_thread(self, buffer: Buffer | DeferredBuffer) -> type[Exception] | None:
-        """Return the type of the error, if any."""
-        try:
-            data = buffer.get_data() if isinstance(buffer, DeferredBuffer) else buffer
-            with self._thread_lock:
-                self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)  # It raises after `abort`.
-                try:
-                    self._tls.send(data)
-                finally:
-                    self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
-        except (SSL.Error, OSError, MemoryError) as error:
-            return type(error)
-        return None
-
-    def _finish_threaded_send(self, error_type: type[Exception] | None) -> None:
-        self._is_sending_in_thread = False
-        if self._socket.fileno() < 0:
-            return
-        if self._has_deferred_input:
-            self._has_deferred_input = False
-            self.resume_reading()
-        if error_type is None:
-            self._unsent_bytes -= len(self._unsent_buffers.popleft())
-            self._handle_event(self._send_buffers)
-        elif error_type is SSL.WantWriteError:
-            self._loop.add_writer(self._socket.fileno(), self._handle_event, self._send_buffers)
-        else:
-            self.abort()
 
     def _set_corked(self, is_corked: bool) -> None:
         """With TCP_CORK, the kernel sends segments of up to 64 KiB instead of one for each record."""

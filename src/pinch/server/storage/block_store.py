@@ -5,11 +5,9 @@ is synced or locked: every read is verified against the key's digest, so a torn 
 """
 
 import asyncio
-import itertools
 import os
 import struct
 from collections import OrderedDict
-from functools import lru_cache
 
 from pinch.model.digest import (
     BLOCK_BYTES,
@@ -29,13 +27,10 @@ PROTECTED_SHARE = 0.8  # Of the slots, for blocks that have had a hit. A scan re
 Block = tuple[Buffer, Buffer]  # The block table and the data.
 
 
-_hash_block_table = lru_cache(16)(hash_block_table)  # All blocks of a response have the same table.
-
-
 def is_valid_block(key: bytes, table: Buffer, data: Buffer) -> bool:
     _, digest, size, index = KEY.unpack(key)
     expected = table[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
-    return _hash_block_table(size, bytes(table)) == digest and hash_block(data) == expected
+    return hash_block_table(size, table) == digest and hash_block(data) == expected
 
 
 class BlockStore:
@@ -137,22 +132,17 @@ class BlockStore:
         return self._data_offset + slot * SLOT_BYTES
 
     def _read_slots(self, io: CachedIO | BlockingIO, slots: dict[bytes, int]) -> dict[bytes, Block]:
-        """Adjacent slots, which one fill usually gets, take one system call."""
         blocks: dict[bytes, Block] = {}
-        for _, group in itertools.groupby(enumerate(slots), lambda item: slots[item[1]] - item[0]):
-            keys = [key for _, key in group]
-            buffer = memoryview(bytearray(len(keys) * SLOT_BYTES))
+        for key, slot in slots.items():
+            _, _, size, index = KEY.unpack(key)
+            buffer = memoryview(bytearray(TABLE_BYTES + max(min(size - index * BLOCK_BYTES, BLOCK_BYTES), 0)))
             try:
-                io.read_into(self._descriptor, buffer, self._get_offset(slots[keys[0]]))
+                io.read_into(self._descriptor, buffer, self._get_offset(slot))
             except BlockingIOError:
                 raise
             except OSError:
                 continue
-            for key, offset in zip(keys, itertools.count(0, SLOT_BYTES), strict=False):
-                _, _, size, index = KEY.unpack(key)
-                data_bytes = max(min(size - index * BLOCK_BYTES, BLOCK_BYTES), 0)
-                slot = buffer[offset : offset + TABLE_BYTES + data_bytes]
-                block = slot[: count_blocks(size) * DIGEST_BYTES], slot[TABLE_BYTES:]
-                if is_valid_block(key, *block):
-                    blocks[key] = block
+            block = buffer[: count_blocks(size) * DIGEST_BYTES], buffer[TABLE_BYTES:]
+            if is_valid_block(key, *block):
+                blocks[key] = block
         return blocks

@@ -17,7 +17,7 @@ _OPEN_HOW = (ctypes.c_uint64 * 3)(os.O_RDONLY | os.O_CLOEXEC | os.O_NONBLOCK, 0,
 _SERVED_FILESYSTEM_TYPES = ("fuse", "nfs", "cifs", "smb", "ceph", "9p", "virtiofs", "lustre")
 ACCESS_BYTES = 128 << 10  # What a throttled read has in the disk's queue.
 
-_libc = ctypes.PyDLL(None)  # These calls do not block, and waiting for the interpreter lock takes longer.
+_libc = ctypes.CDLL(None)
 _libc.mmap.restype = ctypes.c_void_p
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64)
 _libc.mincore.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
@@ -61,20 +61,15 @@ class ResidentIO(CachedIO):
     """Submits nothing to the disk, which even a read that fails with RWF_NOWAIT does."""
 
     def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
-        if not is_resident(descriptor, offset, len(buffer)):
+        length = len(buffer) + offset % mmap.PAGESIZE
+        start = offset - offset % mmap.PAGESIZE
+        residency = ctypes.create_string_buffer(-(-length // mmap.PAGESIZE))  # Zeros after any failure.
+        address = _libc.mmap(None, length, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, start)
+        _libc.mincore(address, length, residency)
+        _libc.munmap(address, length)
+        if 0 in residency.raw:
             raise BlockingIOError
         super().read_into(descriptor, buffer, offset)
-
-
-def is_resident(descriptor: int, offset: int, length: int) -> bool:
-    """Whether the page cache has the whole range."""
-    start = offset - offset % mmap.PAGESIZE
-    length += offset - start
-    residency = ctypes.create_string_buffer(-(-length // mmap.PAGESIZE))  # Zeros after any failure.
-    address = _libc.mmap(None, length, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, start)
-    _libc.mincore(address, length, residency)
-    _libc.munmap(address, length)
-    return 0 not in residency.raw
 
 
 class BlockingIO:

@@ -79,7 +79,7 @@ class ChunkEndpoints:
         user = self._reader.admit_request(request.headers["Authorization"], range_request)
         self._reader.admit_response(range_request)
 
-        def read_body() -> object:
+        def read_body() -> bytearray:
             block_range = self._reader.open_range(self._reader.blocking_io, range_request)
             return block_range.read_data(self._reader.blocking_io, block_range.block_table, CHUNK_BYTES)
 

@@ -14,10 +14,8 @@ import msgspec
 
 from pinch.common.errors import PinchError
 from pinch.common.system.linux import TCP_NOTSENT_LOWAT
-from pinch.common.transport.send_threads import DeferredBuffer, send_threads
 from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
-from pinch.common.transport.tls_transport import TlsTransport
 from pinch.model.chunk_request import REDIRECT_STATUS, RangeRequest
 from pinch.model.chunk_serving import format_response_head
 from pinch.model.digest import BLOCK_BYTES
@@ -26,8 +24,7 @@ from pinch.server.storage.request_queue import QueuedRequest, RequestQueue, Resp
 
 MAX_QUEUED_REQUEST_BYTES = 256 << 10
 WRITE_BYTES = 256 << 10
-# For a throttled read, so that a hard disk seeks once for a request, and for a send thread.
-LARGE_WRITE_BYTES = 1 << 20
+THROTTLED_READ_BYTES = 1 << 20  # In one call, so that a hard disk seeks once for a request.
 MESSAGE_COST_BYTES = 32 << 10  # The share of WRITE_BYTES that a response without blocks uses.
 # More in the kernel would hide a congested link from load shedding, and let greedy clients fill its queue.
 MAX_UNSENT_BYTES = 512 << 10
@@ -144,15 +141,13 @@ class ReadProtocol(asyncio.Protocol):
             self._wait_for_result(entry, cache.start_response(entry))
             return MESSAGE_COST_BYTES
         read_data = partial(self._read_data, request, self._range, self._queue.count_skipped(entry))
-        is_threaded = isinstance(self._transport, TlsTransport) and send_threads.has_free_thread()
-        write_bytes = LARGE_WRITE_BYTES if is_threaded else WRITE_BYTES
         is_throttled = reader.disk_scheduler.is_throttled(self._user, is_prefetch)
         with contextlib.suppress(BlockingIOError):
             io = reader.resident_io if is_throttled else reader.cached_io
-            return self._send_data(entry, *read_data(io, write_bytes, is_threaded))
+            return self._send_data(entry, *read_data(io, WRITE_BYTES))
         byte_count = min(
             self._range.remaining_bytes if self._range else max(request.block_count, 1) * BLOCK_BYTES,
-            LARGE_WRITE_BYTES if is_throttled else write_bytes,
+            THROTTLED_READ_BYTES if is_throttled else WRITE_BYTES,
         )
         read_file = partial(
             read_data, reader.throttled_io if is_throttled else reader.blocking_io, byte_count
@@ -193,25 +188,22 @@ class ReadProtocol(asyncio.Protocol):
         skip_count: int,
         io: FileIO,
         max_bytes: int,
-        may_defer: bool = False,
-    ) -> tuple[BlockRange, bytearray | DeferredBuffer]:
+    ) -> tuple[BlockRange, bytearray]:
         prefix = b""
         if block_range is None:
             block_range = self._reader.open_range(io, request)
             table = block_range.block_table
             prefix = self._format_head(200, len(table) + block_range.remaining_bytes, skip_count) + table
-        return block_range, block_range.read_data(io, prefix, max_bytes, may_defer)
+        return block_range, block_range.read_data(io, prefix, max_bytes)
 
     def _format_head(self, status: int, length: int, skip_count: int) -> bytes:
         return format_response_head(status, length, skip_count, self._reader.load_meter.load_percent)
 
-    def _send_data(
-        self, entry: QueuedRequest, block_range: BlockRange, data: bytearray | DeferredBuffer
-    ) -> int:
+    def _send_data(self, entry: QueuedRequest, block_range: BlockRange, data: bytearray) -> int:
         if self._entry is None:
             self._queue.remove_request(entry)
         self._entry, self._range = (entry, block_range) if block_range.remaining_bytes else (None, None)
-        cast(TlsTransport, self._transport).write(data)  # No other transport gets a DeferredBuffer.
+        self._transport.write(data)
         self._reader.statistics.sent_bytes += len(data)
         return len(data)
 

@@ -6,27 +6,19 @@ import errno
 import os
 import time
 from collections.abc import Callable
-from functools import lru_cache, partial
+from functools import lru_cache
 from typing import TypeVar
 
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
-from pinch.common.transport.send_threads import MIN_BUFFER_BYTES, DeferredBuffer
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Offer, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.model.token_bucket import TokenBucket
 from pinch.server.node.disk import is_disk_fault
-from pinch.server.storage.cached_io import (
-    ACCESS_BYTES,
-    BlockingIO,
-    CachedIO,
-    ResidentIO,
-    ThrottledIO,
-    is_resident,
-)
+from pinch.server.storage.cached_io import ACCESS_BYTES, BlockingIO, CachedIO, ResidentIO, ThrottledIO
 from pinch.server.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
 from pinch.server.storage.disk_scheduler import DiskScheduler
 from pinch.server.storage.hot_chunks import HotChunks
@@ -36,7 +28,8 @@ from pinch.server.storage.remote_cache import RemoteCache
 
 MAX_ACTIVE_RESPONSES = 1024
 MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
-# Padding is zeros, with which a worker opens a connection's congestion window. A herd gets little of it.
+# Zeros, with which a worker opens a new connection's congestion window. A herd gets little of them.
+PADDING = memoryview(bytes(CHUNK_BYTES))
 PADDING_BURST_BLOCKS = 256
 PADDING_BLOCKS_PER_SECOND = 32
 
@@ -97,38 +90,32 @@ class BlockRange:
         if self.descriptor >= 0:
             os.close(self.descriptor)
 
-    def read_data(
-        self, io: FileIO, prefix: bytes, max_bytes: int, may_defer: bool = False
-    ) -> bytearray | DeferredBuffer:
-        """Return `prefix` followed by the next max_bytes of data. With may_defer, a thread may read it."""
+    def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
+        """Return `prefix` followed by the next max_bytes of data."""
         size = min(self.remaining_bytes, max_bytes)
+        buffer = bytearray(len(prefix) + size)
+        buffer[: len(prefix)] = prefix
         if size < self.remaining_bytes:
             io.read_ahead(self.descriptor, self.offset, self.remaining_bytes)
-        buffer: bytearray | DeferredBuffer
-        if may_defer and size >= MIN_BUFFER_BYTES and is_resident(self.descriptor, self.offset, size):
-            buffer = DeferredBuffer(
-                len(prefix) + size, partial(self._fill_buffer, BlockingIO(), prefix, self.offset)
-            )
-        else:
-            buffer = bytearray(len(prefix) + size)
-            self._fill_buffer(io, prefix, self.offset, memoryview(buffer))
+        io.read_into(self.descriptor, memoryview(buffer)[len(prefix) :], self.offset)
         self.offset += size
         self.remaining_bytes -= size
         return buffer
-
-    def _fill_buffer(self, io: FileIO, prefix: bytes, offset: int, buffer: memoryview) -> None:
-        buffer[: len(prefix)] = prefix
-        io.read_into(self.descriptor, buffer[len(prefix) :], offset)
 
 
 class PaddingRange(BlockRange):
     def __init__(self, request: RangeRequest) -> None:
         self.descriptor, self.block_table = -1, b""
-        offsets = locate_blocks(request, CHUNK_BYTES)
+        offsets = locate_blocks(request, len(PADDING))
         self.offset, self.remaining_bytes = offsets.start, len(offsets)
 
-    def _fill_buffer(self, io: FileIO, prefix: bytes, offset: int, buffer: memoryview) -> None:
-        buffer[:] = prefix.ljust(len(buffer), b"\0")
+    def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
+        size = min(self.remaining_bytes, max_bytes)
+        buffer = bytearray(prefix)
+        buffer += PADDING[self.offset : self.offset + size]
+        self.offset += size
+        self.remaining_bytes -= size
+        return buffer
 
 
 class ChunkReader:
