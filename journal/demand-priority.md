@@ -41,8 +41,51 @@ Each row isolates one queue. The cache's rule has a test, and no measurement.
   still took 1.1 s, presumably the first, which is what detects the contention.
 - **Users do not share a disk equally while there is only prefetch** (last row): 24 calls are then in flight, and nothing is queued in the node.
 
+## Equal shares of the disk
+
+**Problem.** The last row above, and demand: a scan that outruns its prefetch reads on demand, and those calls were not queued at all.
+This replaces the disk's row of the design.
+
+**Roofline.** A small read waits for one access of each call in flight, so the disk must have as few calls as keep it busy.
+
+- The disk is *contended* for 2 s after a read took 20 ms while two users were reading, or 0.2 s for one user.
+- Reads then start in the order of each user's virtual time. Demand may borrow 32 accesses, and starts at once if its user has no other.
+- A call reads a request's 1 MiB in accesses of 128 KiB, without readahead. `mincore` finds the page cache's hits, which bypass the queue.
+- Hill climbing on the throughput sets the number of calls, from 1 to 16.
+
+`benchmarks.scale.busy_node --scans 8 --disk-rate`, on an emulated disk that serves one request at a time and has no cache. Busy machine, one trial each.
+
+| The small job | The other user's 8 scans | 20 MB/s: before | After | 150 MB/s, 8 ms a seek: before | After |
+| --- | --- | --- | --- | --- | --- |
+| Demand, mean ms | None | 5.3 | 4.8 | 17 | 13 |
+| | Prefetch | 34 | 10 | 27 | 27 |
+| | Demand | 625 | 10 | 233 | 24 |
+| Demand, p99 ms | Prefetch | 633 | 109 | 295 | 61 |
+| Prefetch, MB/s: its own; the scans' | Prefetch | 0; 7 | 9; 10 | 2; 22 | 21; 24 |
+| | Demand | 0; 12 | 9; 10 | 1; 39 | 5; 9 |
+
+Real runs, 20 ms from 6 nodes with disks of 20 MB/s, over an emulated switch. A small job's mean read beside another user's 8 scans, over its mean alone, two trials:
+
+| Disks | Before | After |
+| --- | --- | --- |
+| Emulated as above | 2.3, 2.8 | 1.5, 1.3 |
+| Limited by a blkio cgroup | 2.6, 3.4 | 3.0, 2.9 |
+
+- **With blkio the target of 2 is missed.** It grants its bytes every 0.1 s, so a read waits for the next grant however short the queue is. Only leaving part of the rate unused would help.
+- **Costs.** With seeks, a job that reads small blocks without pause takes the scans of demand from 35 to 7 MB/s. In the table's last cell the disk
+  delivered 14 MB/s instead of 40, and in an earlier trial 32. The cause was not traced; the depth may have been 2.
+- Failed: a depth from Little's law and a latency target. It settled at 2, and two interleaved calls seek at every access: 13 MB/s instead of 45.
+- Failed: the lowest waiting user's time as the global virtual time. A user with one connection then got 7 MB/s against 14, or 3 against 17.
+- On the event loop, a backlog of demand now takes only its users' shares from users who prefetch. That has a test, and no measurement.
+- On an idle machine, a demand read beside 32 scans from memory has a p99 of 1.8, 1.8 and 2.3 ms (c8d7889).
+
+## The load in a response
+
+`Pinch-Load` is the larger of the event loop's CPU share and N / (N + 1), for a mean of N other connections that wait, over about 0.5 s. The second term covers
+the disk and the link, whose capacities a node does not know. A proxy's or cache's waits for fills count too.
+
 ## Untried, in order
 
-1. Size the disk's queue by the latency of all calls, as Kyber does. It would fix the last two points, and may cost a hard disk its throughput.
-2. Report the queue's length in each response. Nothing prices prefetch by it yet.
+1. Pace the heavy users below the measured rate while a light one is slow, for disks with a token bucket.
+2. Charge a read's time instead of its size, so that seeks count.
 3. Promote a prefetch request once a reader waits for it. Today only a hedge does.

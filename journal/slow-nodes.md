@@ -20,8 +20,41 @@ after their start. One trial each, on a busy machine; every compared read was ri
 Each run still pays for finding the node: the slowest read took 0.2 to 0.44 s. It pays again whenever the estimate has decayed, which these trials were
 mostly too short to show. A slow replica behind a proxy is counted against the proxy. The first version of the route choice took 14 µs, and now 6.
 
+## Early hedges
+
+**Problem.** At 20 ms, a link at a tenth of its rate makes a request only 3.5 times slower, which is near the threshold. Over 30 s, 2% of the reads took 0.2 s.
+
+A response that is 50 ms late now makes its node a *suspect*: its threshold is 1.5, and its requests are hedged as soon as a normal node would have answered,
+unless the nodes' load is above 0.7. A lower delay for all nodes was not tried: on a busy worker it would duplicate many requests.
+
+The same test bed, 30 s for each fault, both builds at the same time, one trial. p99 ms of random reads, before and after:
+
+| The node's link | 4 MiB | Its slowest read | 64 KiB |
+| --- | --- | --- | --- |
+| Normal | 78, 75 | 91, 89 | 51, 51 |
+| 100 Mbit/s | 199, 83 | 288, 204 | 44, 51 |
+| 10 Mbit/s | 97, 97 | 336, 563 | 49, 50 |
+| Round trip of 200 ms | 213, 103 | 239, 143 | 130, 62 |
+
+Each run still pays for one slow read, so the p99 holds only from about 100 reads on.
+
+## Naming the node
+
+Workers' reports would need a trust model and an aggregation, and say nothing while the cluster is idle. Each replica instead times a read of 1 MiB from a node's disk
+over its link, which costs it at most 2 MB/s. A link of 100 Mbit/s was named after 24 s (89 ms against 13), and cleared 31 s after its recovery. With 1,000 nodes, a round takes over 8 minutes (calculated).
+
+## A lost node under 200 readers
+
+200 of the product's fetchers in 4 processes, without agents, read 64 KiB or 1 MiB about three times a second from the 12 nodes. Each fault lasts 8 s. No read failed. One trial on a busy machine, with no change for this case:
+
+| p99 over the readers, ms | No fault | Paused | Cut off | Killed |
+| --- | --- | --- | --- | --- |
+| Slowest read | 225 | 193 | 221 | 347 |
+| Sum of the reads above 0.1 s, less 50 ms each | 206 | 222 | 259 | 355 |
+
+The machine's own noise is most of the target of 0.25 s for a kill. The median reader lost nothing to the kill, and 0.09 s to a silent node.
+
 ## Untried, in order
 
-1. Report slow nodes with a run's last trace upload, so that the status names them and the admission tells new runs.
-2. Probe a slow node with padding or a hedged request, instead of with a read.
-3. A hedge delay from each node's own latency. The floor of 0.2 s is what the first slow read costs.
+1. Tell new runs the named nodes at admission, which would save their first slow read.
+2. Probe slow nodes first in a large cluster, from the runs' reports.

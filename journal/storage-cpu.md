@@ -43,8 +43,39 @@ With `--cold` (one pass), a 64 KiB request takes 450 to 650 µs, five to seven t
 
 | Option | Result |
 |---|---|
-| Threads that encrypt and send | Not built: the Python share would limit them to a few cores, and they do nothing for disks. |
+| Threads that encrypt and send | Reverted: see below. |
 | Processes that share a port | Not built: hot chunk tables, load shedding and revocations would have to be shared. |
 | One node with several disks | Not built: placement, repair and the disk monitor would all need partial failures. |
 | A supervisor of several nodes | Rejected: at each start it would have to find the nodes' data on disks that may hang, and systemd already supervises. |
 | **`node add --per-machine`, and one `node join` for all nodes and disks** | Chosen. Placement and failure detection already treat a machine as one, and no stored format changes. |
+
+## Send threads: built, measured and reverted
+
+**Goal.** 2.5 GB/s from one node process, so that existing clusters use all cores with no new node and no moved data. OpenSSL and the kernel take
+over three quarters of the time and hold no interpreter lock, so the calculated ceiling was 3 GB/s or more.
+
+Above 0.6 cores, up to 8 threads encrypted and sent writes of 1 MiB (fff964b6), and also copied them from the page cache (84e76c60).
+`benchmarks.scale.busy_node --job demand --scans 32`, TLS over loopback, chunks in the page cache, on an otherwise idle virtual machine, three alternating trials:
+
+| | One thread (c8d7889) | Send threads, 8 cores with the clients | 16 cores |
+|---|---|---|---|
+| Storage node, MB/s | 845, 810, 653 | 1,238, 1,029, 1,059 | 753, 1,014, 1,107 |
+| CPU s/GB | 1.3, 1.3, 1.6 | 1.7, 2.1, 2.1 | 2.4, 1.9, 1.8 |
+| Of that, on the event loop | all | 0.4, 0.5, 0.5 | 0.5, 0.4, 0.4 |
+| A demand read meanwhile, p99 ms | 1.8, 1.8, 2.3 | 6.3, 7.1, 7.3 | 12.0, 9.1, 9.0 |
+| Cache node on 16 cores, MB/s | 586, 386, 391 | | 421, 442, 446 |
+
+- Wrong guess: that the event loop's CPU time is the ceiling. The loop was only half busy, and more cores did not help. The likely cause is that each
+  of a request's 15 or so system calls hands over the interpreter lock, which wakes another core. That was not traced.
+- The gain of about 45% tripled the demand reads' p99, which meets its target without threads, and cost half as much CPU time again. It was reverted.
+- On a busy machine, the copy in the thread took the loop from 0.55 to 0.30 s/GB, with no gain in throughput. Reusing buffers, and keeping the lock during
+  short calls (the commit before the revert), left the demand reads' median at 3 to 4 ms against 1.2.
+- Verifying a cache's hits in threads took 3.7 s/GB instead of 2.0, and was slower. One read for adjacent slots changed nothing.
+
+**One node therefore sends 0.65 to 0.85 GB/s, and a machine needs four for 2.5 GB/s** (calculated). That is not the default.
+
+## Untried, in order
+
+1. Reader processes under one node, each with its own port in the cluster map and a copy of the revocations. The disk scheduler and the hot chunk table would be per process.
+2. `pinch node join` registers a node for each disk and each two cores itself, since only it knows the machine.
+3. The threads again, on a Python without the interpreter lock.
