@@ -4,13 +4,15 @@ With direct I/O the disk serves the ranges concurrently. The calling thread wait
 twice for a batch, instead of once for each range (journal/small-transfers.md).
 """
 
+import contextlib
 import ctypes
+import functools
 import os
 import struct
-import threading
 from array import array
 
 from pinch.common.system.linux import call_libc
+from pinch.common.system.threads import try_start_thread
 
 MAX_OPERATION_COUNT = 64
 # io_setup, io_destroy, io_submit and io_getevents.
@@ -24,12 +26,19 @@ EVENT_WORD_COUNT = 4  # `struct io_event`: data, control block, result, second r
 Operation = tuple[list[memoryview], int]  # Writable buffers, and their offset in the file.
 
 
-class BatchIO(threading.local):
-    """Each thread has its own context, which lasts until the process exits."""
+class BatchIO:
+    """Each concurrent transfer has its own context."""
 
     def __init__(self) -> None:
-        self._context: ctypes.c_ulong | None = None
+        self._idle_contexts: list[ctypes.c_ulong] = []
         self._system_calls = SYSTEM_CALLS.get(os.uname().machine)
+
+    def release_contexts(self) -> None:
+        """Start to destroy the idle contexts. That takes 50 to 100 ms, for which an exit would wait."""
+        with contextlib.suppress(IndexError):
+            while system_calls := self._system_calls:
+                context = self._idle_contexts.pop()
+                try_start_thread(functools.partial(call_libc, "syscall", system_calls[1], context))
 
     def transfer(self, descriptor: int, operations: list[Operation], is_write: bool) -> list[bool]:
         """Execute the first of `operations`, and return whether each transferred all of its bytes.
@@ -50,13 +59,13 @@ class BatchIO(threading.local):
             address += IOVEC_BYTES * len(views)
         address = blocks.buffer_info()[0]
         pointers = array("Q", range(address, address + len(blocks), CONTROL_BLOCK.size))
+        context = ctypes.c_ulong()
+        with contextlib.suppress(IndexError):
+            context = self._idle_contexts.pop()
         try:
-            if self._context is None:
-                self._context = ctypes.c_ulong()
-                call_libc("syscall", setup, MAX_OPERATION_COUNT, ctypes.byref(self._context))
-            count = call_libc(
-                "syscall", submit, self._context, ctypes.c_long(len(pointers)), point_to(pointers)
-            )
+            if not context.value:
+                call_libc("syscall", setup, MAX_OPERATION_COUNT, ctypes.byref(context))
+            count = call_libc("syscall", submit, context, ctypes.c_long(len(pointers)), point_to(pointers))
         except OSError:
             self._system_calls = None
             return []
@@ -64,18 +73,17 @@ class BatchIO(threading.local):
         while count:
             size = ctypes.c_long(count)
             try:
-                ended_count = call_libc(
-                    "syscall", get_events, self._context, size, size, point_to(events), None
-                )
+                ended_count = call_libc("syscall", get_events, context, size, size, point_to(events), None)
             except InterruptedError:
                 continue
             except OSError:  # No operation may outlive this call, and io_destroy waits for them.
                 self._system_calls = None
-                call_libc("syscall", destroy, self._context)
-                break
+                call_libc("syscall", destroy, context)
+                return results
             count -= ended_count
             for start in range(0, EVENT_WORD_COUNT * ended_count, EVENT_WORD_COUNT):
                 results[events[start]] = events[start + 2] == sum(map(len, operations[events[start]][0]))
+        self._idle_contexts.append(context)
         return results
 
 

@@ -129,6 +129,8 @@ class ScratchFile:
     def discard_content(self) -> None:
         """Free the space. Unlike `close`, this is safe while other threads use the descriptor."""
         self._is_discarded = True
+        if self._batch_io is not None:
+            self._batch_io.release_contexts()
         with contextlib.suppress(OSError):
             os.ftruncate(self.descriptor, 0)
 
