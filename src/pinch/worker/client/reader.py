@@ -124,6 +124,8 @@ class AgentClient:
         stream = stream or state.stream
         if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
             state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
+            if state.log is not None:  # A record costs the agent far less in a ring than in a message.
+                state.log.wait_for_space()
 
     def read_piece(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
