@@ -89,3 +89,29 @@ loopback, three alternating runs each, in seconds:
 
 None was kept. The first two are within the noise. The third removes more repeats from traces, and was not tried on the
 mix. The first pass would need requests for several chunks, and predictors that take a run of files as one access.
+
+## Each interface at 1eba985
+
+Each cell has the seconds of a first pass, with an empty cache and no trace, then those of a second pass in the same
+process, and in parentheses the megabytes downloaded. Launch and imports are not timed. The local copy is in memory.
+
+| Case | Local | Mount | Handle | URL | remfile |
+| --- | --- | --- | --- | --- | --- |
+| fsspec `find`, 20,000 files | 0.20 / 0.21 | 0.69 / 0.22 (2) | | 0.21 / 0.30 (2) | |
+| Two fsspec globs, 20,000 files | 0.15 / 0.26 | 0.72 / 0.30 (2) | | 0.30 / 0.21 (2) | |
+| 5,000 files of 3 kB, in order | 0.09 / 0.08 | 2.16 / 1.84 (18) | 1.80 / 0.45 (21) | 1.78 / 0.54 (20) | |
+| fsspec `cat`, 500 scattered files | 0.02 / 0.01 | 12.10 / 0.13 (16) | | 0.26 / 0.04 (3) | |
+| fsspec `cat_ranges`, 500 scattered ranges | 0.01 / 0.00 | 7.02 / 0.02 (195) | | 0.35 / 0.01 (34) | |
+| 300,000 reads of 16 bytes | 0.08 / 0.08 | 0.42 / 0.10 (14) | 0.42 / 0.12 (11) | 0.42 / 0.12 (12) | |
+| `np.load`, 256 MiB | 0.45 / 0.53 | 1.46 / 0.98 (270) | 2.00 / 0.72 (270) | 1.60 / 0.70 (270) | |
+| 300,000 lines | 0.02 / 0.02 | 0.45 / 0.13 (12) | 0.51 / 0.17 (12) | 0.51 / 0.17 (12) | |
+| `pd.read_csv`, 300,000 rows | 0.05 / 0.05 | 0.67 / 0.08 (12) | 0.56 / 0.16 (12) | 0.55 / 0.17 (12) | |
+| pynwb, opening 500 series | 1.40 / 1.56 | 2.64 / 1.89 (50) | 2.72 / 1.80 (52) | 2.69 / 1.39 (50) | 6.53 / 6.18 (103) |
+| h5py, one channel of 64 | 0.15 / 0.14 | 0.83 / 0.16 (49) | 0.82 / 0.15 (49) | 0.86 / 0.15 (49) | 4.49 / 4.42 (99) |
+| zarr 3, one channel: 1,024 chunks | 0.95 / 1.01 | 1.07 / 1.30 (26) | 0.71 / 0.51 (26) | 0.67 / 0.64 (26) | |
+| zarr 3, 300 scattered chunks of 32,768 | 0.22 / 0.21 | 1.15 / 0.27 (17) | 1.03 / 0.21 (17) | 1.28 / 0.25 (18) | |
+| zarr 3, one channel of a sharded array | 1.30 / 1.25 | 1.74 / 1.15 (101) | 1.06 / 0.58 (103) | 1.29 / 0.79 (101) | |
+| tifffile, every tenth of 2,000 frames | 0.05 / 0.05 | 0.66 / 0.07 (30) | 0.65 / 0.02 (30) | 0.67 / 0.05 (30) | |
+
+Medians of 3 from `python -m benchmarks.libraries`, recorded at commit 1eba985, over the emulated `wan` link (20 ms), with 8 storage nodes and a
+512 MiB budget. The machine was busy (32 cores, load average 20 to 60), so differences below a factor of 2 may be noise.
