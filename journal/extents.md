@@ -78,11 +78,6 @@ It makes 23,000 fetches, 12,000 loads and 8,000 spills of under two blocks each.
 - **Leaving short extents in a buffered disk tier** to the readers (bb11f0c, reverted) removed the loads and over a third of the spills. `pair_correlations` cost the agent and the mount 7.6 and 7.3 s
   instead of 9.5 and 7.5. But a pin does not protect a disk slot, so a window could lose its blocks.
 
-## Untried, in order of expected gain
+## Untried
 
-1. One request for several runs of a chunk. A unit's spikes give about 1.75 missing runs for each chunk, so 40% of the requests would go.
-2. Confirm a proven plan's reads in batches, without the arbiter and the predictors. They cost about 150 µs for each read.
-3. Forecast the next task of a pool before a worker takes it. Each of about 130 tasks starts with misses, which are 40% of the first run's stall.
-4. Start no single-thread replay while the pooled plan's window holds the reads. In the rerun they double the entries and the matches.
-5. A shorter scheduler slice for the agent (`sched_setattr`), since it wakes beside four busy processes.
-6. `real` at full size, where the disk tier is direct and windows are a smaller part of the memory tier.
+[small-transfers.md](small-transfers.md) has the results of the ideas that were listed here, and the remaining ones.
