@@ -144,3 +144,15 @@ needs a change of the protocol, and was not built.
 
 On a busy machine, `recv_into`, `SSLSocket.read` and a memory BIO with 64 or 256 KiB reads all cost 1.0 to 1.3 CPU s/GB, within the
 noise of each other. The kernel has no TLS offload. Nothing was changed.
+
+## Do peers add anything beside the proxies?
+
+Yes, for whole chunks, so they stay. Proxies cache only small reads, and exist only above 32 nodes. On one busy machine, 20 ms away, with runs that all read the same whole chunks:
+
+| | With peers | `PINCH_SHARING=off` |
+| --- | --- | --- |
+| 28 runs without prefetch, 4 nodes of 100 Mbit/s: MB sent by the nodes; median stall s | 706; 21 | 1,211, 1,210; 27, 27 |
+| The same with prefetch, one trial | 992; 24 | 2,031; 32 |
+| 36 runs, 2 nodes of 1 Gbit/s, limited by 5 cores: median run s | 30, with two thirds of its bytes from peers | 33 |
+
+The first 24 runs of a chunk are not redirected, so a larger herd should gain more. In the study of 300 headers on real machines, the median run got nothing from peers.

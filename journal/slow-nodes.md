@@ -36,6 +36,9 @@ The same test bed, 30 s for each fault, both builds at the same time, one trial.
 | 10 Mbit/s | 97, 97 | 336, 563 | 49, 50 |
 | Round trip of 200 ms | 213, 103 | 239, 143 | 130, 62 |
 
+With all links saturated (28 runs, 4 nodes of 100 Mbit/s), the load alone did not stop the early hedges, and the nodes sent 1,282 MB instead of 1,211.
+They now also stop while the whole cluster is three times slower than nominal: 1,220 and 1,219 against 1,210.
+
 Each run still pays for one slow read, so the p99 holds only from about 100 reads on.
 
 ## Naming the node

@@ -67,9 +67,9 @@ Above 0.6 cores, up to 8 threads encrypted and sent writes of 1 MiB (fff964b6), 
 
 - Wrong guess: that the event loop's CPU time is the ceiling. The loop was only half busy, and more cores did not help. The likely cause is that each
   of a request's 15 or so system calls hands over the interpreter lock, which wakes another core. That was not traced.
-- The gain of about 45% tripled the demand reads' p99, which meets its target without threads, and cost half as much CPU time again. It was reverted.
+- The gain of about 45% tripled the demand reads' p99, which meets its target without threads, and cost half as much CPU time again. It was reverted (41a872fd).
 - On a busy machine, the copy in the thread took the loop from 0.55 to 0.30 s/GB, with no gain in throughput. Reusing buffers, and keeping the lock during
-  short calls (the commit before the revert), left the demand reads' median at 3 to 4 ms against 1.2.
+  short calls (5d9f3bda), left the demand reads' median at 3 to 4 ms against 1.2.
 - Verifying a cache's hits in threads took 3.7 s/GB instead of 2.0, and was slower. One read for adjacent slots changed nothing.
 
 **One node therefore sends 0.65 to 0.85 GB/s, and a machine needs four for 2.5 GB/s** (calculated). That is not the default.

@@ -158,6 +158,16 @@ def test_request_to_a_suspect_is_hedged_early_until_it_answers_in_time():
     assert get_delays() == [math.inf, math.inf]
 
 
+def test_no_request_is_hedged_early_while_the_whole_cluster_is_slow():
+    router = create_router(0.02)
+    sources = [router._get_source(node.address) for node in NODES[:2]]
+    for source in sources * 20:
+        router.record_response(source, 16, 0.5, 0)
+    router.record_response(sources[0], 16, 2, 0)
+    assert router.speeds.is_suspect(sources[0].address)
+    assert router.get_early_hedge_delay(Route(sources[0], "name"), 16) == math.inf
+
+
 def test_no_node_is_slow_when_all_are():
     router = create_router(0.02)
     sources = [router._get_source(node.address) for node in NODES[:16]]

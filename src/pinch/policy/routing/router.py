@@ -83,7 +83,7 @@ class Router(Generic[S]):
     def get_early_hedge_delay(self, route: Route[S], block_count: int) -> float:
         """A request to a suspect replica is hedged once a normal one would have answered. Else infinity."""
         is_suspect = route.replica_name is not None and self.speeds.is_suspect(route.source.address)
-        if not is_suspect or self._load > MAX_EARLY_HEDGE_LOAD:
+        if not is_suspect or self._load > MAX_EARLY_HEDGE_LOAD or self.speeds.is_cluster_slow:
             return math.inf
         return max(
             self.speeds.get_expected_seconds(route.queued_blocks + block_count), MIN_EARLY_HEDGE_SECONDS

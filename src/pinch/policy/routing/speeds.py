@@ -53,6 +53,10 @@ class NodeSpeeds:
         """Return a normal node's response time."""
         return self._seconds_per_block * (queued_blocks + self.round_trip_blocks)
 
+    @property
+    def is_cluster_slow(self) -> bool:
+        return self._seconds_per_block * NOMINAL_BLOCKS_PER_SECOND > MIN_SLOWDOWN
+
     def is_suspect(self, address: str) -> bool:
         """This does not decay: only a response clears it."""
         return self._estimates.get(address, NORMAL).is_suspect
