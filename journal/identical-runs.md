@@ -17,3 +17,6 @@ another job ID in its environment, is not refused. Inputs that are not seen, suc
 cause a refusal, whose message gives the option that avoids it.
 
 Traces are still shared between users by command line, since that affects only speed.
+
+**The whole rule.** A change to a file counts if an argument, a variable or a script names it, or if it is below the working directory or the script's. Logs and hidden directories do not count.
+No run is refused after the installation of a Python, conda, R or Debian package, or if the command or those scripts mention a database or network client, such as `sqlite3` or `curl`.
