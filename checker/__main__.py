@@ -70,6 +70,10 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--disks-mib", type=int, nargs="+", default=[], help="give each node a tmpfs, and fill it at times"
     )
+    run.add_argument("--copies", type=int, choices=(2, 3), default=2, help="3 adds two losses at once")
+    run.add_argument(
+        "--fault-kinds", nargs="+", default=[], metavar="KIND", help="inject only these of the enabled faults"
+    )
     run.add_argument("--audited-nodes", type=int, help="stop only this many nodes in the audit")
     upgrade = commands.add_parser(
         "upgrade", parents=[local], help="upgrade a cluster of an earlier protocol version"
@@ -142,6 +146,8 @@ def main() -> int:
                     arguments.disk_faults,
                     arguments.metadata_faults,
                     arguments.audited_nodes,
+                    arguments.copies,
+                    arguments.fault_kinds,
                 )
         status = check_histories([load.history.path])
         if status == 0:

@@ -41,6 +41,7 @@ class LocalCluster:
         self.pinch = Pinch(executable, directory / "client.toml")
         self.machines: list[list[Node]] = []
         self.has_small_disks = False
+        self.copy_count = 2
         host = ISOLATED_HOST if is_isolated else "127.0.0.1"
         try:
             self.pinch.call_checked(
@@ -114,6 +115,10 @@ class LocalCluster:
 
     def list_exited_nodes(self) -> list[Node]:
         return [node for node in self.nodes if node.process and node.process.poll() is not None]
+
+    def set_copy_count(self, copy_count: int) -> None:
+        self.pinch.call_checked("cluster", "set", "copies", copy_count, "--yes")
+        self.copy_count = copy_count
 
     def get_status(self) -> dict:
         return self.pinch.call("cluster", "status", "--json", "--check")

@@ -28,6 +28,9 @@ FULL_DISK_KINDS = ("full_disk", "restart_on_full_disk")
 OUTAGE_KINDS = ("restart_all", "restart_all_one_rollback", "metadata_outage", "storage_outage")
 DAMAGED_OUTAGE_KIND = "restart_all_one_damaged"
 METADATA_FAULT_KINDS = ("paused_etcd", DAMAGED_OUTAGE_KIND)
+TWO_LOSSES_KIND = "two_losses"
+LOSS_KINDS = ("kill", "empty_disk", "rollback", *DAMAGE_KINDS)
+THREE_COPY_KINDS = (TWO_LOSSES_KIND, "two_empty_disks", "two_pauses", "change_copies")
 
 
 class RecoveryError(Exception):
@@ -48,19 +51,23 @@ class FaultInjector:
         self.cluster, self.load, self.maximum_seconds = cluster, load, maximum_seconds
         self.random = load.create_random("faults")
 
-    def draw_faults(self) -> Iterator[tuple[str, Node]]:
+    def draw_faults(self, selected_kinds: list[str]) -> Iterator[tuple[str, Node]]:
         """Yield shuffled rounds of all faults, with single-node faults once for each role."""
         kinds = SINGLE_NODE_KINDS + (PARTITION_KINDS if self.cluster.is_isolated else ())
         kinds += FULL_DISK_KINDS if self.cluster.has_small_disks else ()
         faults = [(kind, role) for kind in kinds for role in ("storage", "metadata")]
         faults += [(kind, "metadata") for kind in OUTAGE_KINDS] + [("drain", "storage")]
         faults += [("machine", "storage")] if self.cluster.machines else []
+        faults += [(kind, "storage") for kind in THREE_COPY_KINDS if self.cluster.copy_count == 3]
         disk_faults = [(kind, role) for kind in DISK_FAULT_KINDS for role in ("storage", "metadata")]
         faults = {"no": faults, "also": faults + disk_faults, "only": disk_faults}[self.disk_faults]
         metadata_faults = [(kind, "metadata") for kind in METADATA_FAULT_KINDS]
         faults = {"no": faults, "also": faults + metadata_faults, "only": metadata_faults}[
             self.metadata_faults
         ]
+        if unknown_kinds := set(selected_kinds) - {kind for kind, _ in faults}:
+            raise ValueError(f"--fault-kinds names faults that are not enabled: {sorted(unknown_kinds)}")
+        faults = [(kind, role) for kind, role in faults if not selected_kinds or kind in selected_kinds]
         while True:
             for kind, role in self.random.sample(faults, len(faults)):
                 yield kind, self.random.choice(self.cluster.select_nodes(role))
@@ -130,6 +137,41 @@ class FaultInjector:
         self.wait_for_recovery(may_replace_disk=True)
         restore_files(damaged_files)
 
+    def lose_nodes(self, losses: list[tuple[Node, str]], seconds: float, generator: random.Random) -> None:
+        """Stop the nodes together, and restart each with the disk that its kind of LOSS_KINDS describes."""
+        damaged_files = []
+        with self.keep_stopped([node for node, _ in losses]):
+            for node, kind in losses:
+                if kind == "kill":
+                    self.take_snapshot(node)
+                elif kind in DAMAGE_KINDS:
+                    damaged_files += damage_files(node.data_directory, kind, 0.5, generator)
+                else:
+                    self.replace_disk(node, with_snapshot=kind == "rollback")
+            time.sleep(seconds)
+        self.wait_for_recovery()
+        restore_files(damaged_files)
+
+    def apply_three_copy_fault(self, kind: str, node: Node, seconds: float, generator: random.Random) -> None:
+        cluster = self.cluster
+        others = [other for other in cluster.select_nodes("storage") if other is not node]
+        nodes = [node, generator.choice(others)]
+        if kind == "two_pauses":
+            self.pause_nodes(nodes, seconds)
+        elif kind == "change_copies":  # One loss for each change, since only two copies may exist.
+            for copy_count, lost_node in zip((2, 3), nodes, strict=True):
+                cluster.set_copy_count(copy_count)
+                self.lose_nodes([(lost_node, generator.choice(LOSS_KINDS))], seconds, generator)
+        else:
+            self.wait_for_publish()
+            kinds = generator.choices(LOSS_KINDS if kind == TWO_LOSSES_KIND else ["empty_disk"], k=2)
+            self.lose_nodes(list(zip(nodes, kinds, strict=True)), seconds, generator)
+
+    def pause_nodes(self, nodes: list[Node], seconds: float) -> None:
+        self.cluster.signal_nodes(nodes, signal.SIGSTOP)
+        time.sleep(seconds)
+        self.cluster.signal_nodes(nodes, signal.SIGCONT)
+
     def fail_disk(self, node: Node, kind: str, generator: random.Random) -> None:
         """Move the node to a disk of its own, which fails under it and later recovers."""
         self.cluster.kill_nodes([node])
@@ -196,10 +238,9 @@ class FaultInjector:
         elif kind in PARTITION_KINDS:
             self.partition_node(node, kind == "one_way_partition", seconds)
         elif kind in ("pause", "storage_outage"):
-            nodes = [node] if kind == "pause" else cluster.select_nodes("storage")
-            cluster.signal_nodes(nodes, signal.SIGSTOP)
-            time.sleep(seconds)
-            cluster.signal_nodes(nodes, signal.SIGCONT)
+            self.pause_nodes([node] if kind == "pause" else cluster.select_nodes("storage"), seconds)
+        elif kind in THREE_COPY_KINDS:
+            self.apply_three_copy_fault(kind, node, seconds, generator)
         elif kind == "machine":
             with self.keep_stopped(next(machine for machine in cluster.machines if node in machine)):
                 time.sleep(seconds)

@@ -28,7 +28,7 @@ def find_replicas(cluster: LocalCluster, content: bytes) -> list[Path]:
 
 
 def lose_replicas(workflow: Workflow, cluster: LocalCluster) -> None:
-    """Under running nodes, delete one replica of a chunk, and then both of another."""
+    """Under running nodes, delete all replicas but one of a chunk, and then all of another."""
     contents = {f"sub-01/lost-{count}.bin": workflow.random.randbytes(FILE_BYTES) for count in (1, 2)}
     workflow.write_files("source", contents)
     version = workflow.publish_source()
@@ -38,13 +38,14 @@ def lose_replicas(workflow: Workflow, cluster: LocalCluster) -> None:
             replica.unlink()
         result = cluster.pinch.call("cluster", "status", "--check")
         is_named = result["status"] == 1 and version in result["stdout"] and path in result["stdout"]
-        is_repaired = len(find_replicas(cluster, contents[path])) >= 2
+        is_repaired = len(find_replicas(cluster, contents[path])) >= cluster.copy_count
         workflow.record_observation(f"the status names {path}", is_named or is_repaired, True)
 
     def check_repair(step: str) -> None:
         is_healthy = wait_until(lambda: cluster.get_status()["status"] == 0, REPAIR_TIMEOUT_SECONDS, 0.3)
         counts = [len(find_replicas(cluster, content)) for content in contents.values()]
-        workflow.record_observation(f"health and replicas after {step}", [is_healthy, counts], [True, [2, 2]])
+        expected = [True, [cluster.copy_count] * len(contents)]
+        workflow.record_observation(f"health and replicas after {step}", [is_healthy, counts], expected)
         workflow.run_step(f"verify after {step}", f"pinch verify {version} source")
 
     delete_replicas("sub-01/lost-1.bin", kept_count=1)

@@ -22,7 +22,8 @@ def audit_without_each_node(injector: FaultInjector, node_count: int | None = No
     for generation, node in enumerate(nodes):
         if node.role == "storage" and generation % 2:
             load.publish_tree(load.datasets[0], "audit", generation)  # No time for a background repair.
-        with injector.keep_stopped([node]):
+        others = [other for other in injector.cluster.select_nodes("storage") if other is not node]
+        with injector.keep_stopped([node, *injector.random.sample(others, injector.cluster.copy_count - 2)]):
             load.audit_versions()
         injector.wait_for_recovery()
     for machine in injector.cluster.machines:
@@ -93,6 +94,8 @@ def run_scenario(
     disk_faults: str,
     metadata_faults: str,
     audited_node_count: int | None,
+    copy_count: int,
+    fault_kinds: list[str],
 ) -> None:
     injector = FaultInjector(cluster, load, maximum_fault_seconds, disk_faults, metadata_faults)
     try:
@@ -100,9 +103,12 @@ def run_scenario(
             injector.take_snapshot(node)
         cluster.start_nodes(cluster.nodes)
         injector.wait_for_recovery()
+        if copy_count != cluster.copy_count:
+            cluster.set_copy_count(copy_count)
+            injector.wait_for_recovery()
         deadline = time.monotonic() + seconds
         with load.run_clients():
-            for kind, node in itertools.islice(injector.draw_faults(), fault_count):
+            for kind, node in itertools.islice(injector.draw_faults(fault_kinds), fault_count):
                 injector.inject_fault(kind, node)
                 if time.monotonic() > deadline:
                     break

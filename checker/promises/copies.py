@@ -8,6 +8,7 @@ from functools import cache
 from pathlib import PurePosixPath
 
 from checker.disks import DISK_FAULT_KINDS
+from checker.faults import THREE_COPY_KINDS
 from checker.history import Event, select_events
 from checker.promises.queries import (
     Violations,
@@ -20,7 +21,8 @@ from checker.promises.queries import (
 )
 from checker.trees import DIRECTORY_MODE, EMPTY_DIRECTORY, TreeKey, generate_tree
 
-MULTIPLE_NODE_FAULTS = ("machine", *DISK_FAULT_KINDS)  # A second node is stopped after a disk's repair.
+# A second node is stopped after a disk's repair.
+MULTIPLE_NODE_FAULTS = ("machine", *DISK_FAULT_KINDS, *THREE_COPY_KINDS)
 
 
 def check_overlay(events: list[Event]) -> Violations:
