@@ -40,7 +40,6 @@ OWN_SAMPLE_COUNT = 11  # Of records, so that a field with two values has both.
 MAX_COLUMN_COUNT = 16
 MAX_ITEM_BYTES = 2048
 MAX_RECORD_BYTES = 128
-MAX_REJECTED_COUNT = 1 << 12
 DESCRIPTOR_CODES = 24  # The offset in PyArray_Descr of its kind, type and byte order characters.
 INTEGER_CODES, FLOAT_CODES = "hHiIlLqQ", "fd"
 DIGIT = re.compile(rb"\d")
@@ -218,16 +217,6 @@ def iterate_object_columns(pointers: Sequence, sample_count: int = 3) -> Iterato
     memory, length = pointers.memory, len(pointers.bounds)
     indexes = (length * (rank + 1) // (sample_count + 1) for rank in range(sample_count))
     samples = [memory.load_word(pointers.get_address(index)) for index in indexes]
-    if (key := hash(tuple(samples))) in memory.rejected_samples:
-        return
-    if not (encodings := list(iterate_encodings(memory, samples))):
-        if len(memory.rejected_samples) >= MAX_REJECTED_COUNT:
-            memory.rejected_samples.clear()
-        memory.rejected_samples.add(key)
-    yield from (pointers._replace(encoding=encoding) for encoding in encodings)
-
-
-def iterate_encodings(memory: ProcessMemory, samples: list[int]) -> Iterator[Encoding]:
     for field, address in itertools.islice(iterate_fields(memory, samples), MAX_COLUMN_COUNT):
         object_type = get_object_type(memory, address)
         contents = [Content.NAME if object_type and object_type.kind is Kind.LIST else Content.NUMBER]
@@ -238,7 +227,7 @@ def iterate_encodings(memory: ProcessMemory, samples: list[int]) -> Iterator[Enc
             if memory.load_word(address + STR_STATE) & INTERNED and not DIGIT.search(text):
                 continue
             contents = [Content.NAME] + [Content.NUMERAL] * text[:1].isdigit()
-        yield from (Encoding(POINTER, content, field) for content in contents)
+        yield from (pointers._replace(encoding=Encoding(POINTER, content, field)) for content in contents)
 
 
 def iterate_container_runs(sequence: Sequence, indexes: range) -> Iterator[Run]:

@@ -14,7 +14,7 @@ from pinch.worker.lookahead.file_keys import FileKeys
 from pinch.worker.lookahead.files import NameRule
 from pinch.worker.lookahead.mapping import START, AxisMap, Sample
 from pinch.worker.lookahead.matching import Pairs
-from pinch.worker.lookahead.sequences import UNBOUNDED, Run, Sequence
+from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
 from pinch.worker.lookahead.spaces import Box, JoinedSpace, get_volume
 from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, StepHistory, join_boxes, list_shared_paths
 
@@ -113,10 +113,8 @@ class Cursor:
         self.columns.append(column)
         self.start_following()
 
-    def replace_columns(self, column: Column, pairs: Pairs) -> None:
-        self.columns, self.model_columns, self.pairs = [column], [], pairs
-        self._positions |= {step.stream: (index, step.number) for index, step in pairs}
-        self._read_indexes = {index for index in self._read_indexes if index < self._get_span().stop}
+    def replace_columns(self, column: Column) -> None:
+        self.columns, self.model_columns = [column], []
         self.start_following()
 
     def list_preceding_pairs(self, sequence: Sequence, pairs: Pairs) -> Pairs:
@@ -136,12 +134,6 @@ class Cursor:
             indexes - indexes.min()
         ]
         return keys
-
-    def read_run(self, sequence: Sequence | None = None) -> Run:
-        """Return the items around the last step's. `sequence` may replace the first, with its indexes."""
-        sequence, index = sequence or self.columns[0].sequence, self.pairs[-1][0]
-        indexes = sequence.clip_indexes(index - MIN_HORIZON, index + MIN_HORIZON)
-        return Run(sequence.rebase(indexes.start), sequence.resolve_items(indexes))
 
     def start_following(self) -> None:
         """Read the values around the matched steps, and find the positions of the other readers."""
@@ -381,7 +373,7 @@ class Cursor:
         self._predict_bounds()
         if old_bounds.shape == self._bounds.shape:
             change = np.nan_to_num(np.abs(old_bounds - self._bounds)[:, :2]).max(initial=0)
-            self._is_outdated |= bool(change >= self.history.space.tolerance)
+            self._is_outdated |= bool(change >= (BLOCK_BYTES // 4 if self.history.space.is_bytes else 1))
             axes = set(range(len(old_section))) - {column.axis_map.axis for column in self.columns}
             self._is_outdated |= any(old_section[axis] != self._section[axis] for axis in axes)
 

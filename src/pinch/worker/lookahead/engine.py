@@ -35,7 +35,7 @@ from pinch.worker.lookahead.refinement import (
 )
 from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
-from pinch.worker.lookahead.sequences import Batch, create_batches
+from pinch.worker.lookahead.sequences import Batch
 from pinch.worker.lookahead.spaces import JoinedSpace, Space, get_joined_key
 from pinch.worker.lookahead.stacks import find_main_stack, read_loop_indexes
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, Step, StepHistory, Visit
@@ -266,8 +266,6 @@ class Lookahead:
     def _check_tracks(self, tracks: list[Track], memory: ProcessMemory) -> None:
         if not tracks or self._match_loops(tracks) or not self._budget.may_borrow:
             return
-        if self._match_batches(tracks, self._iterate_followed_batches(tracks)):
-            return
         restarted = [track for track in tracks if track.previous]
         if not (restarted and self._match_batches(restarted, self._search.iterate_restart_batches(memory))):
             self._match_batches(tracks, self._search.retained_batches if self._budget.has_credit else ())
@@ -277,17 +275,6 @@ class Lookahead:
         return [
             cursor for space in spaces for track in space.tracks.values() if (cursor := track.newest_cursor)
         ]
-
-    def _iterate_followed_batches(self, tracks: list[Track]) -> Iterator[Batch]:
-        """One loop may read several arrays, so its next values are sought in their spaces too."""
-        streams = {track.miss.stream for track in tracks if track.miss}
-        histories = {track.history for track in tracks}
-        return create_batches(
-            cursor.read_run()
-            for cursor in self._list_recent_cursors()
-            if cursor.last_step.stream in streams and cursor.history not in histories
-            if cursor.is_useful and not cursor.columns[0].rule
-        )
 
     def _choose_pass_kind(self) -> PassKind | None:
         """A pass whose containers are retained need not wait for a pattern."""

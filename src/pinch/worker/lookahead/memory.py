@@ -35,7 +35,6 @@ class ProcessMemory:
     def __init__(self, pid: int, directory: int, open_memory: Callable[[], int]) -> None:
         """`directory` is a descriptor of /proc/PID, and `open_memory` returns a new one of its `mem`."""
         self.pid = pid
-        self.rejected_samples: set[int] = set()  # Hashes of the items of containers that hold no sequence.
         # In this order, `is_alive` proves that both descriptors refer to one address space.
         self._pagemap_descriptor = os.open("pagemap", os.O_RDONLY, dir_fd=directory)
         weakref.finalize(self, os.close, self._pagemap_descriptor)

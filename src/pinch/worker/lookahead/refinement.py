@@ -6,16 +6,15 @@ from collections.abc import Iterator
 import numpy as np
 
 from pinch.policy.inference.columns import Array, get_quantile
-from pinch.worker.lookahead.candidates import match_pattern
 from pinch.worker.lookahead.containers import MAX_COLUMN_COUNT, iterate_containers, iterate_own_columns
 from pinch.worker.lookahead.cursor import Column, Cursor
 from pinch.worker.lookahead.file_keys import FileKeys, find_file_keys
 from pinch.worker.lookahead.loops import score_values
 from pinch.worker.lookahead.mapping import START, STOP, AxisMap, Sample, fit_line, get_granule
-from pinch.worker.lookahead.matching import RESIDUAL_MARGIN, Pairs, create_patterns
+from pinch.worker.lookahead.matching import RESIDUAL_MARGIN
 from pinch.worker.lookahead.memory import WORD_BYTES
 from pinch.worker.lookahead.segments import get_segment
-from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Sequence
+from pinch.worker.lookahead.sequences import UNBOUNDED, Content, Sequence
 from pinch.worker.lookahead.steps import Step
 
 MIN_TEST_COUNT = 4
@@ -154,33 +153,17 @@ def add_table(cursor: Cursor, table: Sequence) -> bool:
         return False
     for shifted in (table, table.rebase(-1)):  # It may hold each element's end, or the keys may start at 1.
         sequence = column.sequence._replace(table=shifted)
-        for pairs in iterate_alignments(cursor, sequence):
-            values, steps = sequence.look_up_values(cursor.read_keys(pairs)), [step for _, step in pairs]
-            axis_map = AxisMap(cursor.history.space, column.axis_map.axis)
-            if len(pairs) < MIN_TABLE_TEST_COUNT or not explains_edges(values, steps, axis_map):
-                continue
-            axis_map.samples.extend(
-                Sample(value, np.nan, step) for value, step in zip(values.tolist(), steps, strict=True)
-            )
-            axis_map.fit_samples()
-            is_exact = axis_map.has_exact_scale and not axis_map.error
-            if is_exact or 4 * axis_map.error < column.axis_map.error:
-                cursor.replace_columns(Column(sequence, axis_map), pairs)
-                add_siblings(cursor)
-                return True
+        values, steps = sequence.look_up_values(keys), [step for _, step in cursor.pairs]
+        axis_map = AxisMap(cursor.history.space, column.axis_map.axis)
+        if not explains_edges(values, steps, axis_map):
+            continue
+        axis_map.samples.extend(map(Sample, values.tolist(), itertools.repeat(np.nan), steps))
+        axis_map.fit_samples()
+        if (axis_map.has_exact_scale and not axis_map.error) or 4 * axis_map.error < column.axis_map.error:
+            cursor.replace_columns(Column(sequence, axis_map))
+            add_siblings(cursor)
+            return True
     return False
-
-
-def iterate_alignments(cursor: Cursor, sequence: Sequence) -> Iterator[Pairs]:
-    """Where a map's error exceeds the distance between steps, the cursor pairs them with the wrong values."""
-    yield cursor.pairs
-    history, batch = cursor.history, Batch.decode_runs([cursor.read_run(sequence)])
-    steps = history.list_steps(stream=cursor.last_step.stream)
-    for pattern in create_patterns(history.space, steps, cursor.columns[0].axis_map.axis):
-        for candidate in match_pattern(batch, history.space, pattern):
-            if (other := candidate.column.sequence).table is not None and other.stride == sequence.stride:
-                shift = (other.address - sequence.address) // sequence.stride
-                yield [(index + shift, step) for index, step in candidate.pairs]
 
 
 def iterate_siblings(sequence: Sequence) -> Iterator[Sequence]:

@@ -130,13 +130,13 @@ class Search:
             self.retained_batches[1] = Batch()
 
     def start_pass(self, kind: PassKind, memories: list[ProcessMemory]) -> Pass:
-        if kind in (PassKind.RAW, PassKind.WIDE):
-            return self._search_likely_segments(WIDE_STEPS if kind is PassKind.WIDE else [1], memories)
+        if kind is PassKind.RAW:
+            return self._search_likely_segments(memories)
         if kind is PassKind.OTHER:
             return self._search_other_sequences(memories)
         return self._search_containers(memories, kind is PassKind.REACHABLE)
 
-    def _search_likely_segments(self, steps: Iterable[int], memories: list[ProcessMemory]) -> Pass:
+    def _search_likely_segments(self, memories: list[ProcessMemory]) -> Pass:
         for memory in memories:
             segments = (yield from list_segments(memory)).likely
             for segment in segments if (suffixes := self._list_suffixes()) else ():
@@ -144,10 +144,10 @@ class Search:
                     [*iterate_packed_names(memory, segment, suffixes)], HEAD_LENGTH
                 )
                 yield None
-            yield from search_raw_arrays(memory, segments, steps)
+            yield from search_raw_arrays(memory, segments, [1])
 
     def _search_other_sequences(self, memories: list[ProcessMemory]) -> Pass:
-        """Dictionaries, the rest of long containers, columns of narrow raw matrices, and large raw arrays."""
+        """Dictionaries, the rest of long containers, columns of raw matrices, and large raw arrays."""
         segment_lists = []
         for memory in memories:
             segment_lists.append(segments := (yield from list_segments(memory)))
@@ -160,6 +160,7 @@ class Search:
             yield from search_raw_arrays(memory, segments.likely, NARROW_STEPS)
         for memory, segments in zip(memories, segment_lists, strict=True):
             yield from search_raw_arrays(memory, segments.unlikely, [1])
+            yield from search_raw_arrays(memory, segments.likely, WIDE_STEPS)
 
     def _retain_heads(self, sequences: list[Sequence], length: int) -> Iterator[Batch]:
         for batch in create_head_batches(sequences, length):

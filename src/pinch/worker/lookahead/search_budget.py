@@ -18,13 +18,12 @@ class PassKind(Enum):
     CONTAINERS = auto()
     RAW = auto()
     OTHER = auto()
-    WIDE = auto()
 
 
 # In missed steps. The later kinds cost more and find less.
-FIRST_PASS_COUNTS = dict(zip(PassKind, (math.inf, 0, 2, 8, 24), strict=True))
-FIRST_PASS_COUNTS_WITH_STACKS = dict(zip(PassKind, (0, 16, 6, 20, 24), strict=True))
-INTERVAL_MULTIPLES = dict(zip(PassKind, (1, 1, 2, 8, 8), strict=True))
+FIRST_PASS_COUNTS = dict(zip(PassKind, (math.inf, 0, 2, 8), strict=True))
+FIRST_PASS_COUNTS_WITH_STACKS = dict(zip(PassKind, (0, 16, 6, 20), strict=True))
+INTERVAL_MULTIPLES = dict(zip(PassKind, (1, 1, 2, 8), strict=True))
 
 
 class SearchBudget:
