@@ -89,7 +89,7 @@ def iterate_containers(
             yield Sequence.from_array(memory, numbers, get_address(start))  # An int is its hash.
     # A list has a capacity of up to twice its length, a tuple has its items, and a dictionary its keys.
     is_list = (fifth >= third) & (fifth <= 2 * third + MIN_LENGTH) & find_pointers(fourth)
-    has_pointer = find_pointers(fifth) & (third >= MIN_TUPLE_LENGTH)
+    has_pointer = find_pointers(fifth) & (third >= MIN_TUPLE_LENGTH * isinstance(objects, range))
     starts = starts[
         (third >> 32 == 0) & (is_list | has_pointer & (has_dictionaries or find_pointers(fourth)))
     ]
