@@ -11,7 +11,7 @@ from pinch.policy.inference.columns import Array
 from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, NO_STREAM, Forecast
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
 from pinch.worker.lookahead.file_keys import FileKeys
-from pinch.worker.lookahead.files import NameRule
+from pinch.worker.lookahead.files import FileSpace, NameRule
 from pinch.worker.lookahead.mapping import START, AxisMap, Sample
 from pinch.worker.lookahead.matching import Pairs
 from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
@@ -197,6 +197,8 @@ class Cursor:
 
     def note_growth(self) -> None:
         """Its last step has missed beyond the forecast, so fit again."""
+        if isinstance(self.history.space, FileSpace) and self.step_count >= self._next_replacement_count:
+            self._is_outdated = True  # The parts of the files that it names have changed.
         if not SECTION_STEP_COUNT <= self.step_count < self._next_replacement_count:
             self._next_fit_count = 0
 

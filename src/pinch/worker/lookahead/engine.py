@@ -17,7 +17,7 @@ from pinch.policy.inference.targets import Location, Target
 from pinch.worker.lookahead.candidates import Candidate
 from pinch.worker.lookahead.containers import MIN_LENGTH
 from pinch.worker.lookahead.cursor import Cursor
-from pinch.worker.lookahead.files import FileSpace, PageSource
+from pinch.worker.lookahead.files import FileSpace, PageSource, RankSpace
 from pinch.worker.lookahead.forecast_filter import ForecastFilter
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
 from pinch.worker.lookahead.loops import list_loop_sequences
@@ -45,6 +45,7 @@ MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
 MIN_CONFIRMED_COUNT = 8
 MEMBER_STEP_COUNT = 3
+FILE_GROUPING = Grouping(splits_files=True)
 
 
 def get_suffix(step: Step) -> str:
@@ -72,6 +73,10 @@ class SpaceTracks:
             if cursor := track.add_visit(visit):
                 forecast_filter.add_cursor(visit.stream, cursor, track)
         history = self.tracks[Grouping()].history
+        if visit.is_missed and isinstance(self.space, RankSpace) and FILE_GROUPING not in self.tracks:
+            step = history.get_last_step(visit)
+            if step.length > 1 and not step.is_explained:
+                self._add_track(FILE_GROUPING)
         if (
             visit.is_missed
             and history.step_count >= self._next_grouping_count
@@ -79,15 +84,15 @@ class SpaceTracks:
         ):
             self._next_grouping_count = history.step_count + min(history.step_count, MAX_STEP_COUNT) // 8 + 1
             for grouping in history.find_groupings(history.steps[-1].stream):
-                self._add_track(grouping)
+                rivals = [other for other in self.tracks if other.offsets]
+                if grouping not in rivals and not any(self.tracks[other].cursors for other in rivals):
+                    self.tracks = {other: track for other, track in self.tracks.items() if not other.offsets}
+                    self._add_track(grouping)
 
     def _add_track(self, grouping: Grouping) -> None:
-        rivals = [other for other in self.tracks if other.offsets]
-        if grouping not in rivals and not any(self.tracks[other].cursors for other in rivals):
-            self.tracks = {other: track for other, track in self.tracks.items() if other not in rivals}
-            track = self.tracks[grouping] = Track(StepHistory(self.space, grouping))
-            for visit in self._visits:
-                track.add_visit(visit)
+        track = self.tracks[grouping] = Track(StepHistory(self.space, grouping))
+        for visit in self._visits:
+            track.add_visit(visit)
 
 
 class Lookahead:
@@ -117,6 +122,7 @@ class Lookahead:
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
         self._budget = SearchBudget()
         self._filter = ForecastFilter()
+        self._near_objects: list[int] = []  # To the frames of the process that has missed last.
 
     @property
     def has_work(self) -> bool:
@@ -163,8 +169,9 @@ class Lookahead:
                 if track.cursors:
                     self._changed_tracks[track] = None
                     # A list of files does not explain a miss at a position within one of them.
-                    is_positioned = visit.read_number == joined_miss_number and isinstance(space, FileSpace)
-                    if (step := track.history.get_last_step(visit)).is_explained and not is_positioned:
+                    step = track.history.get_last_step(visit)
+                    is_positioned = visit.read_number == joined_miss_number or visit.is_continuation
+                    if step.is_explained and not (is_positioned and isinstance(space, FileSpace)):
                         explained_numbers[step.stream] = explained_numbers[visit.stream] = visit.read_number
                 if track.needs_cursor and track.miss not in old_misses:
                     self._unchecked_tracks[track] = None
@@ -256,7 +263,8 @@ class Lookahead:
             if not (memory := self._processes.get_memory(pid)):
                 continue
             self._budget.has_stacks = bool(find_main_stack(memory))
-            loop_indexes = read_loop_indexes(memory)  # The reader is probably still waiting.
+            # The reader is probably still waiting.
+            loop_indexes, self._near_objects = read_loop_indexes(memory)
             for track in tracks:
                 if track.miss and track.miss.pid == pid:
                     track.miss.loop_indexes = track.miss.loop_indexes or loop_indexes
@@ -308,7 +316,7 @@ class Lookahead:
 
     def _match_loops(self, tracks: list[Track]) -> bool:
         list_sequences = functools.cache(
-            functools.partial(list_loop_sequences, self._search.reachable_sequences)
+            functools.partial(list_loop_sequences, self._search.reachable_sequences, self._near_objects)
         )
         candidates: list[tuple[Track, Candidate]] = []
         for track in tracks:

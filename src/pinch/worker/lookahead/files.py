@@ -120,7 +120,8 @@ class FileSpace(Space):
         cells = list(itertools.chain.from_iterable(groups))
         found = zip(cells, self.find_files(cells), strict=True)
         paths = {cell: (file.path.decode(PATH_ENCODING), file) for cell, file in found if file}
-        model_ranges, companions = list_ranges(self.model_files), self._recent_files.list_companions()
+        models = list(self.model_files)  # The last may still be read.
+        model_ranges, companions = list_ranges(models[:-1] or models), self._recent_files.list_companions()
         steps = [
             dict(
                 itertools.chain.from_iterable(

@@ -34,6 +34,7 @@ MAX_SPACE_COUNT = 64
 MAX_KIND_COUNT = 8
 SERIES_READ_COUNT = 64
 DIRECTORY_PATH_COUNT = 6
+MAX_WHOLE_FILE_BYTES = 32 << 20  # The misses within a larger file do not pay for its forecast.
 MIN_DIRECTORY_LENGTH = 16
 MIN_SWITCH_COUNT = 3  # Between the files of the last misses, for the files to be read by one loop.
 
@@ -168,6 +169,7 @@ class Locator:
 
     def _locate_file(self, read: Read, number: int) -> Iterator[tuple[Space, Visit]]:
         ranks = self._get_space(get_family(read.path), RankSpace, read, self._get_finder, self._recent_files)
+        is_missed = read.is_missed and read.file_size <= MAX_WHOLE_FILE_BYTES
         if (file := self._recent_files.add_read(read)) not in ranks.model_files:
             ranks.model_files.append(file)
         elif read.offset:  # A forecast of the file alone would not have named this part.
@@ -176,6 +178,9 @@ class Locator:
             self._last_paths.clear()
         paths = self._last_paths.setdefault(read.stream, deque(maxlen=DIRECTORY_PATH_COUNT))
         if paths and paths[-1] == read.path:
+            if is_missed:
+                visit = self._create_visit(read, number, ((read.ordinal, read.ordinal + 1),))
+                yield ranks, visit._replace(is_missed=True, is_continuation=True)
             return
         stays_in_directory = (
             len(paths) == paths.maxlen and len([*itertools.groupby(paths, posixpath.dirname)]) <= 2

@@ -43,14 +43,22 @@ def create_range_sequence(loop: Loop) -> Sequence:
     return Sequence(loop.memory, 0, 1, Encoding("i8"), range(column.row_count), column=column)
 
 
-def list_loop_sequences(known_sequences: list[Sequence], loop: Loop) -> list[Sequence]:
-    """Return what the loop iterates over, and the `known_sequences` that its index may select from."""
+def list_loop_sequences(
+    known_sequences: list[Sequence], near_objects: list[int], loop: Loop
+) -> list[Sequence]:
+    """Return what the loop iterates over, and the sequences of its length that its index may select from."""
     if loop.step > 1:
         return [create_range_sequence(loop)] * (loop.stop >= loop.step)
-    own, length = [], loop.stop
+    objects, length = [loop.owner_address] if loop.owner_address else near_objects, loop.stop
+    own = (
+        list(iterate_containers(loop.memory, objects, min_length=max(length, MIN_LOOP_LENGTH)))
+        if objects
+        else []
+    )
     if loop.owner_address:
-        own = list(iterate_containers(loop.memory, [loop.owner_address], min_length=MIN_LOOP_LENGTH))
         length = len(own[0].bounds) if own else 0
+    else:
+        own = [other for other in own if len(other.bounds) == length]
     others = (other for other in known_sequences if len(other.bounds) == length and other not in own)
     return [*own, *(other for other in others if other.memory is loop.memory)][:MAX_SEQUENCE_COUNT]
 

@@ -39,7 +39,9 @@ def list_ranges(files: Iterable[FileReads]) -> Ranges:
         if 2 * sum(index in file.blocks for file in files) > len(files)
     )
     shares = sorted(len(file.blocks) * BLOCK_BYTES / max(file.size, 1) for file in files)
-    is_irregular = 2 * len(indexes) * len(files) < sum(len(file.blocks) for file in files)
+    is_irregular = 2 * sum(
+        4 * len(file.blocks.difference(indexes)) > len(file.blocks) for file in files
+    ) >= len(files)
     if not files or shares[len(shares) // 2] >= (MIN_IRREGULAR_SHARE if is_irregular else 1 / 2):
         return [(0, WHOLE_FILE)]
     runs = [list(run) for _, run in itertools.groupby(enumerate(indexes), lambda item: item[1] - item[0])]

@@ -36,7 +36,7 @@ MAX_THREAD_STATE_BYTES = 400  # Up to its fields datastack_chunk, datastack_top 
 MAX_THREAD_COUNT, MAX_CHUNK_COUNT = 16, 2
 TP_ITERNEXT, TP_DICTOFFSET = 224, 288
 IS_METHOD_DESCRIPTOR = 1 << 17
-MODULE_BYTES = 56
+MODULE_BYTES = BUILTIN_METHOD_BYTES = 56
 INDEX_ITERATOR_BYTES, RANGE_ITERATOR_BYTES = 32, (40, 48)  # Before 3.12, the latter has an index too.
 MAX_FRAME_BYTES = 256  # Of the variables of a generator.
 MAX_ATTRIBUTE_COUNT, MAX_ENTRY_COUNT, MAX_ITEM_COUNT = 30, 256, 16
@@ -156,7 +156,10 @@ def list_references(memory: ProcessMemory, address: int, layout: Layout) -> list
 
 
 def iterate_objects(memory: ProcessMemory, follows_only_iterators: bool) -> Iterator[tuple[int, Layout]]:
-    """Traverse the objects breadth first. An iterator such as `zip` holds others in a tuple."""
+    """Traverse the objects breadth first. An iterator such as `zip` holds others in a tuple.
+
+    pandas iterates over an array's built-in method `item`.
+    """
     addresses = list(dict.fromkeys(list_roots(memory)))
     visited = set(addresses)
     for depth in range(MAX_DEPTH):
@@ -164,7 +167,8 @@ def iterate_objects(memory: ProcessMemory, follows_only_iterators: bool) -> Iter
         for address in addresses:
             if (layout := get_object_layout(memory, address)) and layout.kind not in LEAF_KINDS:
                 yield address, layout
-                if not follows_only_iterators or layout.is_iterator or (depth and layout.kind is Kind.TUPLE):
+                is_argument = depth and (layout.kind is Kind.TUPLE or layout.size == BUILTIN_METHOD_BYTES)
+                if not follows_only_iterators or layout.is_iterator or is_argument:
                     references += list_references(memory, address, layout)
         addresses = [address for address in dict.fromkeys(references) if address not in visited]
         visited.update(addresses)
@@ -178,10 +182,14 @@ def iterate_reachable_groups(memory: ProcessMemory) -> Iterator[list[int]]:
         yield group
 
 
-def read_loop_indexes(memory: ProcessMemory) -> LoopIndexes:
-    """Return the position of each running `for` statement over a list, a tuple, an array or a range."""
-    indexes = {}
+def read_loop_indexes(memory: ProcessMemory) -> tuple[LoopIndexes, list[int]]:
+    """Return the position of each running `for` statement over a list, a tuple, an array or a range.
+
+    The second result has the addresses of the objects that the frames and the iterators refer to.
+    """
+    indexes, addresses = {}, []
     for address, layout in itertools.islice(iterate_objects(memory, True), MAX_OBJECT_COUNT):
+        addresses.append(address)
         if not layout.is_iterator or layout.size > max(RANGE_ITERATOR_BYTES):
             continue
         fields = [memory.load_word(address + offset) for offset in range(OB_SIZE, layout.size, WORD_BYTES)]
@@ -191,4 +199,4 @@ def read_loop_indexes(memory: ProcessMemory) -> LoopIndexes:
             count, start, step, length = [0, *fields][-4:]
             if step and start + count * step >= step:
                 indexes[Loop(memory, address, 0, step, start + length * step)] = start // step + count - 1
-    return indexes
+    return indexes, addresses

@@ -28,6 +28,7 @@ class Visit(NamedTuple):
     is_missed: bool
     read_number: int
     is_inferred: bool = False
+    is_continuation: bool = False  # In a space of files: it is not the first read of its file.
 
 
 @dataclass(slots=True, eq=False)
@@ -51,9 +52,10 @@ class Step:
 
 
 class Grouping(NamedTuple):
-    """By default, a step is a run of adjacent reads. One-dimensional spaces have an alternative."""
+    """By default, a step is a run of adjacent reads. One-dimensional spaces have alternatives."""
 
     offsets: tuple[int, ...] = ()  # A step also reads at these distances from its start, as for each channel.
+    splits_files: bool = False  # Each file is a step, even if the files' ranks are consecutive.
 
 
 class StepHistory:
@@ -138,7 +140,7 @@ class StepHistory:
         return len(lengths) == MIN_PERIOD_COUNT and min(lengths) > self._minor_length
 
     def _extend_step(self, visit: Visit, stream: int) -> Step | None:
-        last, gap = self._last_steps.get(stream), self.space.tolerance - 1
+        last, gap = self._last_steps.get(stream), self.space.tolerance - 1 - self.grouping.splits_files
         if last is None:
             return None
         candidates = [last]
