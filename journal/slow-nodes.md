@@ -38,6 +38,7 @@ The same test bed, 30 s for each fault, both builds at the same time, one trial.
 
 With all links saturated (28 runs, 4 nodes of 100 Mbit/s), the load alone did not stop the early hedges, and the nodes sent 1,282 MB instead of 1,211.
 They now also stop while the whole cluster is three times slower than nominal: 1,220 and 1,219 against 1,210.
+With that rule, the table's p99 for 4 MiB was 79, 79, 82 and 68 ms.
 
 Each run still pays for one slow read, so the p99 holds only from about 100 reads on.
 
@@ -48,14 +49,14 @@ over its link, which costs it at most 2 MB/s. A link of 100 Mbit/s was named aft
 
 ## A lost node under 200 readers
 
-200 of the product's fetchers in 4 processes, without agents, read 64 KiB or 1 MiB about three times a second from the 12 nodes. Each fault lasts 8 s. No read failed. One trial on a busy machine, with no change for this case:
+200 of the product's fetchers in 4 processes, without agents, read 64 KiB or 1 MiB about three times a second from the 12 nodes. Each fault lasts 8 s. No read failed. Two trials on a busy machine, with no change for this case:
 
 | p99 over the readers, ms | No fault | Paused | Cut off | Killed |
 | --- | --- | --- | --- | --- |
-| Slowest read | 225 | 193 | 221 | 347 |
-| Sum of the reads above 0.1 s, less 50 ms each | 206 | 222 | 259 | 355 |
+| Slowest read | 225, 321 | 193, 247 | 221, 257 | 347, 363 |
+| Sum of the reads above 0.1 s, less 50 ms each | 206, 444 | 222, 339 | 259, 305 | 355, 493 |
 
-The machine's own noise is most of the target of 0.25 s for a kill. The median reader lost nothing to the kill, and 0.09 s to a silent node.
+A silent node stays within its target of 0.5 s. A kill adds 0.04 to 0.15 s to the figures without a fault, but the machine's own noise is as large as the target of 0.25 s.
 
 ## Untried, in order
 
