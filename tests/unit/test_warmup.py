@@ -11,7 +11,8 @@ from pinch.worker.agent.warmup import ConnectionWarmer
 
 @pytest.mark.parametrize("version_bytes", [2 << 30, 20 << 30])
 @pytest.mark.parametrize("node_count", [4, 36])
-async def test_padding_is_at_most_a_thousandth_of_the_version(node_count, version_bytes):
+@pytest.mark.parametrize(("is_quiet", "divisor"), [(False, 1000), (True, 100)])
+async def test_padding_is_a_small_share_of_the_version(node_count, version_bytes, is_quiet, divisor):
     def send_request(method, target, capability, body, response):
         response.future.set_result((200, b""))
 
@@ -21,9 +22,9 @@ async def test_padding_is_at_most_a_thousandth_of_the_version(node_count, versio
     ]
     origin, record, coroutines = Mock(dataset_id="0" * 32), RunRecord(Mock()), []
     origin.cluster_map.epoch = 1
-    warmer = ConnectionWarmer(connections, origin, record, version_bytes, coroutines.append)
+    warmer = ConnectionWarmer(connections, origin, record, version_bytes, coroutines.append, is_quiet)
     for _ in range(300):
         warmer.note_miss()
     await asyncio.gather(*coroutines)
-    assert record.bytes_fetched <= version_bytes / 1000
-    assert record.bytes_fetched > 0 or version_bytes / node_count < 125 << 20
+    assert record.bytes_fetched <= version_bytes / divisor
+    assert record.bytes_fetched > 0 or version_bytes / node_count < divisor * (1 << 20) // 8

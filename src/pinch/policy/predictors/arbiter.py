@@ -89,7 +89,9 @@ class Arbiter:
                 is_followed = streak >= MIN_STREAK and used_count and plan.has_explained_read
                 if is_followed and (best is None or plan.accuracy > best.accuracy):
                     best, best_wasted_count, best_streak = plan, wasted_count, streak
-                self._credit_plan(plan, used_count, wasted_count, cached_balance, reliable_plans)
+                plan.record_outcome(used_count, wasted_count, cached_balance, scheduler.max_credit)
+                if plan.growth == PROBATION_GROWTH and plan.confirmed_count > PROBATION_BLOCKS:
+                    plan.growth = CREDIT_PER_USED_BLOCK
                 plans.append(plan)
                 is_replay = plan.prediction.priority == Priority.REPLAY
                 is_replayed |= is_replay and 2 * used_count >= blocks.uncached_count
@@ -222,17 +224,6 @@ class Arbiter:
             if is_duplicate or (has_forecast and not plan.prediction.knows_reuse):
                 self._scheduler.cancel_plan(plan)
 
-    def _credit_plan(
-        self, plan: Plan, used_count: int, wasted_count: int, cached_balance: int, earlier_plans: list[Plan]
-    ) -> None:
-        if plan.prediction.credit_per_access and any(
-            other.is_proven and not other.prediction.credit_per_access for other in earlier_plans
-        ):
-            used_count = 0  # A wider fetch avoids no miss that an exact plan avoids.
-        plan.record_outcome(used_count, wasted_count, cached_balance, self._scheduler.max_credit)
-        if plan.growth == PROBATION_GROWTH and plan.confirmed_count > PROBATION_BLOCKS:
-            plan.growth = CREDIT_PER_USED_BLOCK
-
     def _spend_search_time(self, is_absent: bool, priority: int) -> bool:
         """An avoided miss pays for searches with its whole time, and a miss with a small share."""
         scheduler = self._scheduler
@@ -272,7 +263,4 @@ def is_redundant(guess: Prediction, plan: Plan, coverage: float) -> bool:
     other = plan.prediction
     if other.priority <= Priority.LOOKAHEAD:
         return guess.priority > Priority.LOOKAHEAD and coverage > MIN_EXCLUSIVE_COVERAGE
-    if guess.priority == Priority.DENSITY and other.priority == Priority.SHIFT:
-        is_proven = plan.confirmed_count > PROVEN_BLOCKS and other.min_reorder_count <= 3
-        return other.is_confident or is_proven
     return guess.source == other.source and guess.priority == Priority.DENSITY
