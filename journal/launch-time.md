@@ -100,6 +100,25 @@ Two prototypes were measured and not committed.
 - **A reply before the deregistration's commit** would save 12. A replica without a quorum would then accept the request, which today fails over.
 - **One etcd round less in admission.** It is already one transaction while the dataset is unchanged. The rest is the confirmation on a second member, which protects against a damaged database.
 
+## A later account
+
+No change to the launch followed from it. Time stamps of a first run of the day's mix on `wan`, in ms from the harness's fork, at a load of 35. The stamps themselves add a few ms.
+
+| 28 | 57 | 87 | 133 | 168 | 176 | 186 | 249 | 292 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The script starts | TCP starts | The agent is forked | The request is sent | The agent's loop runs | Announcement | `exec` | Nodes are connected, and the predictors imported | The manifest has arrived |
+
+Imports take 125 ms of CPU time before the announcement: 29 before TCP, 41 for msgspec and the messages, 9 for ssl, 24 for asyncio and 22 for the rest. They, the handshakes and the
+launcher's parsing end together, so idea 2 below would gain 17 to 30 ms (calculated), and an analysis that imports only numpy would lose a part of that as stall.
+
+The exit takes 45 to 60: 40 for the last requests, 8 for the agent's exit. Freeing a full disk tier takes 27 to 60 at the same time, so idea 1 would gain at most 28, and often nothing.
+It also needs a server that keeps a request after a disconnection, and a paused replica would leave the run registered. It was not built.
+
+**Asynchronous disk I/O had added 80 to 95 ms to the exit** of every run that used it, because the kernel waits for RCU grace periods when it destroys a context. The contexts are now
+destroyed during the last round trip (25edea7f): 0.13 to 0.17 s before, and 0.08 to 0.11 after, in four runs each.
+
+In two runs of the mix, Pinch's processes had 57 and 62 MiB of anonymous PSS: the agent 20, the prediction process 18, the mount server 9 to 12, and the launcher and the supervisor 5 each.
+
 ## Untried ideas, in order
 
 1. One request with the last trace segment and the deregistration, which a replica completes after a disconnection, and a deletion that waits briefly for ending runs. Then the exit need not wait.

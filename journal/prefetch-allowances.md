@@ -13,6 +13,8 @@ The *arbiter* turns proposals into *plans*, and decides what each may fetch:
 - **Known sequences first.** While replay or lookahead explains a file's reads, guesses from patterns start without
   credit, and those that name the same blocks are cancelled. While over four misses overlap, none starts. They resume when it stops.
   The replay of an earlier pass gives way to proven lookahead.
+- **Competing plans.** A trace loses 30% of its credit for each fetched read that it lacks. A guess that wastes most of its blocks stops while a more accurate plan
+  explains the reads, or while over eight misses overlap. A plan that is behind takes slots from larger windows that do not hold its read.
 - **Price.** A miss is worth the bytes that the link delivers in a round trip, shared among overlapping misses. On a busy cluster it is worth at most
   a chunk, and less for random reads of a few pages. Searches that avoid no miss get 3% of the time that misses take, and those that keep failing back off.
 - **Unknown ends.** A scan, a stride or a loop over files of unknown length, or the replay of another command's trace, prefetches at most a twelfth of

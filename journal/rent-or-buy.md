@@ -78,9 +78,17 @@ That run still takes 1.2 times as long as with `--no-prefetch`, because the stre
 - `segment_sampled_frames` of `unseen` still fetches 1.3 GB for 144 MB (2.5 GB before the directory sweep, with 26.9 s of stall instead of 11.7; one pass each).
   The directory sweep was designed on that run, so the run no longer shows whether prefetching generalizes.
 
+## The price follows the nodes' load
+
+The admission decided once whether the cluster was quiet. A run that started beside four others never spent bytes, and one that started alone spent them in a storm too.
+The price now falls to a busy cluster's as the load in the nodes' responses rises from 0.4 to 0.8. A run that was admitted in a burst gets that price after 10 s, since the load lags behind a study's start.
+
+**Wrong guess: a lower price is enough.** Sparse passes had earned ten times what they spent, and went on streaming from their savings: 29,000 blocks in three passes, before and after the load rose (simulated).
+Savings now expire when the price reaches 0, and those passes fetch less than half. The two thresholds are not tuned, and no busy cluster was measured.
+
+[Competing plans](competing-plans.md) has the later changes to the arbiter.
+
 ## Untried, in order
 
-1. Give slots to the plan whose next entry is due first, instead of by priority. That would replace the rules against starvation.
-2. Renew the price during a run, from the storage nodes' load. It is set at the admission.
-3. Bound a strided plan's window by the length of the last pass, without ending the plan there.
-5. Price lookahead's waste only by refunds, and delete `LinkEstimate.waste_discount`.
+1. Bound a strided plan's window by the length of the last pass, without ending the plan there.
+2. Price lookahead's waste only by refunds, and delete `LinkEstimate.waste_discount`.
