@@ -22,6 +22,8 @@ MAX_INITIAL_BLOCKS = 256
 MIN_JUMP_COUNT = 2  # Of recent missed jumps, for the reads to be sent.
 DIVERGENCE_JUMP_COUNT = 4  # The same, while a trace is replayed.
 MIN_SCAN_BYTES = 8 * CHUNK_BYTES  # Beside reading this much, the miss at the file's start costs little.
+MAX_LATE_READ_COUNT = 3  # Of a run. A later read that waits for a guess is part of a scan.
+CLAIMING_EXTENT_COUNT = 4
 MAX_MISS_AGE = 128  # In accesses. Later reads are sent only if a forecast has named them.
 JUMP_DECAY = 0.99  # For each read that a replay plan explains.
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
@@ -30,6 +32,11 @@ MIN_WASTED_BLOCKS = 512
 RETRY_BLOCKS_PER_ACCESS = 1 / 8  # So that forecasts resume in a later phase of the analysis.
 TRUSTED_BLOCKS = 128
 LEAD_LATENCY_MULTIPLE = 4
+
+
+def overlaps_extent(read: source.Read, extent: source.Extent) -> bool:
+    path, offset, length = extent
+    return path == read.path and offset < read.offset + read.length and read.offset < offset + length
 
 
 class IndexPredictor:
@@ -51,6 +58,7 @@ class IndexPredictor:
         self._missed_run: Run | None = None  # The last that `_jump_count` counts.
         self._plans: dict[int, Plan] = {}
         self._pending_extents: dict[Plan, deque[source.Extent]] = {}  # Of plans that a forecast may continue.
+        self._unclaimed_heads: dict[Plan, list[source.Extent]] = {}  # Of plans whose reader has not begun.
         self._miss_index = 0  # The access index of the last miss outside a scan.
 
     def propose_plans(self, read: Observation) -> Proposals:
@@ -65,18 +73,21 @@ class IndexPredictor:
             self._jump_count *= JUMP_DECAY
             self._queue_read(access, None)
             return
-        # A plan that names a read without having fetched it has lost its position or its credit.
         scheduler = self._scheduler
         # A guess may have fetched the start of a run, and the rest of it still misses.
         run = self._history.run
         is_jump = run.access_count == 1 or (run.start > 0 and run.length < MIN_SCAN_BYTES)
         # Without a request, the reader has copied the block: from the page cache, if it is in the disk tier.
         is_late = scheduler.request_count > 0 and (
-            read.is_on_disk or (is_jump and not (own_plans or read.is_cached))
+            read.is_on_disk
+            or (is_jump and run.access_count <= MAX_LATE_READ_COUNT and not (own_plans or read.is_cached))
         )
+        # A plan that names a read without having fetched it has lost its position or its credit.
         is_missed = read.is_absent or is_late or (read.is_costly and not own_plans)
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
         self._queue_read(access, is_predicted, is_missed)
+        if not own_plans:
+            self._claim_plan(self._queue[-1])
         if is_missed and is_jump:
             self._miss_index = scheduler.access_index
         for plan in own_plans:
@@ -146,8 +157,8 @@ class IndexPredictor:
         }
         if (plan := self._plans.get(forecast.forecast_id)) in self._pending_extents:
             self._pending_extents[plan] += forecast.extents
-            plan.prediction.stream = forecast.stream
-            plan.prediction.is_persistent = forecast.stream == NO_STREAM
+            if forecast.stream != NO_STREAM:
+                self._assign_stream(plan, forecast.stream)
             plan.prediction.min_reorder_count = max(plan.prediction.min_reorder_count, forecast.reorder_count)
             return
         if not forecast.extents:
@@ -195,8 +206,25 @@ class IndexPredictor:
         continued_plan = max(continued_plans, key=lambda other: other.credit, default=None)
         plan = self._plans[forecast.forecast_id] = self._arbiter.start_plan(prediction, continued_plan)
         self._pending_extents[plan] = pending
+        self._unclaimed_heads = {
+            other: head for other, head in self._unclaimed_heads.items() if other.is_active
+        }
+        if forecast.stream == NO_STREAM:
+            self._unclaimed_heads[plan] = extents[:CLAIMING_EXTENT_COUNT]
         for other in replaced:
             self._arbiter.cancel_plan(other)
+
+    def _claim_plan(self, read: source.Read) -> None:
+        """A stream that reads the start of a pending task's plan follows it, before the process can tell."""
+        for plan, head in self._unclaimed_heads.items():
+            if plan.is_active and any(overlaps_extent(read, extent) for extent in head):
+                self._assign_stream(plan, read.stream)
+                return
+
+    def _assign_stream(self, plan: Plan, stream: int | None) -> None:
+        plan.prediction.stream, plan.prediction.is_persistent = stream, False
+        plan.last_access_index = self._scheduler.access_index
+        self._unclaimed_heads.pop(plan, None)
 
     def _queue_read(self, access: Access, is_predicted: bool | None, is_missed: bool = False) -> None:
         if access.file is not self._file:
@@ -237,8 +265,7 @@ class IndexPredictor:
             # A library reads a node of its chunk index earlier than the forecast names it.
             stop = reached_index + (32 if read.length > MAX_METADATA_READ_BYTES else 4)
             for index in range(max(reached_index - 8, 0), min(stop, len(head))):
-                path, offset, length = head[index]
-                if path == read.path and offset < read.offset + read.length and read.offset < offset + length:
+                if overlaps_extent(read, head[index]):
                     reads[read_index] = read._replace(is_predicted=True)
                     reached_index = max(reached_index, index)
                     break

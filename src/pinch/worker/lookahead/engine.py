@@ -319,11 +319,13 @@ class Lookahead:
             functools.partial(list_loop_sequences, self._search.reachable_sequences, self._near_objects)
         )
         candidates: list[tuple[Track, Candidate]] = []
-        for track in tracks:
+        for track in sorted(
+            tracks, key=lambda other: (other.previous is None, other.history.space.has_names)
+        ):
             with contextlib.suppress(*self.ignored_errors):
-                candidates += [
-                    (track, candidate) for candidate in track.iterate_loop_candidates(list_sequences)
-                ]
+                candidates += [(track, other) for other in track.iterate_loop_candidates(list_sequences)]
+            if any(candidate.is_restart for _, candidate in candidates):
+                break
         return self._start_cursor(candidates)
 
     def _match_batches(self, tracks: list[Track], batches: Iterable[Batch]) -> bool:

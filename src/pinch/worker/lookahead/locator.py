@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from pinch.policy.inference.formats.zarr import METADATA_NAMES
 from pinch.policy.inference.protocol import HDF5_SUFFIXES
 from pinch.policy.inference.source import Read
 from pinch.policy.inference.targets import MIN_TARGET_BYTES, ContiguousArray, GridTarget, Location, Target
@@ -32,6 +33,7 @@ SpaceType = TypeVar("SpaceType", bound=Space)
 
 MAX_SPACE_COUNT = 64
 MAX_KIND_COUNT = 8
+ZARR_METADATA_NAMES = (*METADATA_NAMES, ".zmetadata")
 SERIES_READ_COUNT = 64
 DIRECTORY_PATH_COUNT = 6
 MAX_WHOLE_FILE_BYTES = 32 << 20  # The misses within a larger file do not pay for its forecast.
@@ -74,6 +76,7 @@ class Locator:
         self._spaces: OrderedDict[Hashable, Space] = OrderedDict()
         self._member_indexes: OrderedDict[str, MemberIndex] = OrderedDict()  # By path.
         self._recent_files = RecentFiles()
+        self._has_zarr_reader = False
         self._read_numbers = itertools.count()
         self._last_paths: dict[int, deque[str]] = {}  # By stream.
 
@@ -94,7 +97,9 @@ class Locator:
             if index := self._member_indexes.get(read.path):
                 known = [*index.locate_read(read), *known]
             yield from self._locate_in_targets(read, number, known)
-            if all(target.path == read.path for target, _ in known):  # It is no chunk of a Zarr array.
+            self._has_zarr_reader |= read.path.endswith(ZARR_METADATA_NAMES)
+            # Without Zarr's metadata, the analysis chooses the chunks of an array as files.
+            if not self._has_zarr_reader or all(target.path == read.path for target, _ in known):
                 yield from self._locate_file(read, number)
                 yield from self._locate_in_series(read, number)
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from pinch.policy.inference.columns import Array, get_quantile
 from pinch.policy.inference.columns import Column as FileColumn
-from pinch.worker.lookahead.candidates import NAME_BITS, SAME_ENCODING_BITS, Candidate
+from pinch.worker.lookahead.candidates import NAME_BITS, NAME_COUNT, SAME_ENCODING_BITS, Candidate
 from pinch.worker.lookahead.containers import MIN_LENGTH, iterate_containers
 from pinch.worker.lookahead.cursor import MAX_SKIPPED_COUNT, Column, Cursor
 from pinch.worker.lookahead.files import find_name_rule, list_cores
@@ -24,6 +24,7 @@ from pinch.worker.lookahead.steps import Step
 MAX_PAIR_COUNT = 8
 MAX_LANE_COUNT = MIN_LOOP_LENGTH = 4
 MAX_OUTLIER_COUNT = 3
+MAX_NAME_SEQUENCE_COUNT = 2
 # If the loop skips more elements, the selection itself may be found before MAX_PAIR_COUNT steps.
 MIN_READ_SHARE = 0.6
 MAX_LOOP_COUNT, MAX_SEQUENCE_COUNT = 6, 12  # Of one step, and of one loop.
@@ -59,8 +60,13 @@ def list_loop_sequences(
         length = len(own[0].bounds) if own else 0
     else:
         own = [other for other in own if len(other.bounds) == length]
-    others = (other for other in known_sequences if len(other.bounds) == length and other not in own)
-    return [*own, *(other for other in others if other.memory is loop.memory)][:MAX_SEQUENCE_COUNT]
+    others = [
+        other for other in known_sequences if len(other.bounds) == length and other.memory is loop.memory
+    ]
+    # Names take ten times as long to decode.
+    names = [other for other in others if other.value_encoding.content is Content.NAME]
+    others = [other for other in others if other not in own and other not in names[MAX_NAME_SEQUENCE_COUNT:]]
+    return [*own, *others][:MAX_SEQUENCE_COUNT]
 
 
 def iterate_alignments(loop: Loop, steps: list[Step], width: int) -> Iterator[Pairs]:
@@ -138,7 +144,10 @@ def get_bits(candidate: Candidate) -> float:
 
 def match_restart(sequence: Sequence, pairs: Pairs, previous: Cursor, space: Space) -> Candidate | None:
     old_sequence, axis_map, rule = previous.columns[0]
-    if sequence.encoding[1:] != old_sequence.encoding[1:] or (rule and axis_map.space is not space):
+    is_copy = old_sequence.column and not (rule or sequence.value_encoding.content is Content.NAME)
+    if not (is_copy or sequence.encoding[1:] == old_sequence.encoding[1:]) or (
+        rule and axis_map.space is not space
+    ):
         return None
     column = Column(sequence._replace(table=old_sequence.table), axis_map, rule)
     values = read_pair_values(column.read_values, pairs)
@@ -232,9 +241,11 @@ def match_texts(sequence: Sequence, pairs: Pairs, steps: list[Step], space: Spac
     step_count = steps.index(pairs[-1][1]) - steps.index(pairs[0][1])
     if len(pairs) < MAX_PAIR_COUNT and step_count < MIN_READ_SHARE * (pairs[-1][0] - pairs[0][0]):
         return
-    for count in range(min(len(pairs), 3), 1, -1):
+    indexes = range(pairs[-NAME_COUNT:][0][0], pairs[-1][0] + 1)
+    passed_texts = sequence.read_texts(indexes)
+    for count in range(min(len(pairs), NAME_COUNT), 1, -1):
         paths = [step.path for _, step in pairs[-count:]]
-        texts = [sequence.read_texts(range(index, index + 1))[0] for index, _ in pairs[-count:]]
+        texts = [passed_texts[index - indexes.start] for index, _ in pairs[-count:]]
         # The whole text may be a part of the path.
         cores = [texts[0], *(parts[0] for parts in list_cores(paths, 1) if parts[0] in texts[0])]
         rules = (find_name_rule(texts, paths, core) for core in cores if core and core in paths[0])

@@ -23,7 +23,7 @@ from pinch.worker.lookahead.nesting import MAX_SLICE_LENGTH, InnerLoop, OuterLoo
 from pinch.worker.lookahead.refinement import add_siblings
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch
 from pinch.worker.lookahead.spaces import JoinedSpace
-from pinch.worker.lookahead.steps import Step, StepHistory, Visit, list_shared_paths
+from pinch.worker.lookahead.steps import Step, StepHistory, Visit, are_adjacent, list_shared_paths
 
 MAX_CURSOR_COUNT = 64
 MAX_AXIS_COUNT = 2  # That are searched. The others are found beside them.
@@ -70,6 +70,9 @@ class Track:
     def can_search(self) -> bool:
         if not (self.miss and self.needs_cursor) or self.history.is_scanning(self.miss.stream):
             return False
+        if self.history.grouping.splits_files:  # Otherwise the default grouping has the same steps.
+            steps = self.history.list_steps(2, self.miss.stream)
+            return len(steps) == 2 and are_adjacent(steps[0].box, steps[1].box, 0)
         is_early = (
             not isinstance(self.history.space, RankSpace | NumberSpace)
             and len(self.history.list_steps()) in EARLY_STEP_COUNTS
