@@ -41,12 +41,15 @@ At 100 nodes a second loss hits a shared group twice as often, in a quarter of t
 
 ## The comparison
 
-An owner sends a hash of its names in the group for each dataset, and a holder lists only the datasets whose hash differs. Names cannot show a truncated file, as the sizes did.
-The audit's inspection and the scrub find it, and a surplus copy is still deleted only after the owners have hashed theirs.
+An owner sends a hash of its names in the group for each dataset, and a holder lists only the datasets whose hash differs. Until the owner has reconciled the group, the hash covers the sizes too.
+
+**Wrong guess: names suffice, since the audit's inspection finds a truncated file.** A tester lost data in two ways. The audit skipped datasets without a version, and so a study's uncommitted results.
+And a file that shrinks below the file system, as in fsck, keeps its ctime. The hourly pass still compares only names, and the audit now inspects every dataset.
 
 | CPU seconds for a million files, tmpfs, load average 40 | |
 | --- | --- |
-| The hashes of all groups | 1.5 |
+| The hashes of all groups' names | 1.5 |
+| The status of all files, which hashes with sizes add | 6.4 |
 | A listing with sizes | 9.0 |
 | The audit's inspection | 7.3 |
 | Of it, `os.stat` | 3.6 |

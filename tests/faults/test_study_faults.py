@@ -253,6 +253,29 @@ def test_results_are_confirmed_again_if_a_disk_is_emptied_before_they_are_record
     assert sum(path.read_bytes().endswith(create_sequence(6)) for path in paths) == 6
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_truncated_copy_of_an_uncommitted_result_is_repaired(create_cluster, tmp_path, restarts):
+    cluster = create_cluster(2)
+    study = create_study(cluster, tmp_path)
+    study.run_task("task", "seq 1 3000 > large")
+    paths = cluster.get_data_directory("storage-0").glob("chunks/*/*/*")
+    (path,) = (path for path in paths if path.read_bytes().endswith(create_sequence(1)))
+    content = path.read_bytes()
+    if restarts:
+        cluster.kill_nodes("storage-0")
+    path.write_bytes(content[:100])
+    if restarts:
+        cluster.start_node("storage-0")
+    else:
+        cluster.get_status()
+
+    def is_repaired():
+        with contextlib.suppress(FileNotFoundError):
+            return path.read_bytes() == content
+
+    wait_until(is_repaired)
+
+
 def test_commit_repairs_one_damaged_copy_and_refuses_two(create_cluster, tmp_path):
     cluster = create_cluster(2)
     study = create_study(cluster, tmp_path)

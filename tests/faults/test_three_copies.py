@@ -5,6 +5,7 @@ import pytest
 from pinch.tools.publisher.derivation import Derivation
 from tests.support.faults import (
     count_replicas,
+    create_small_disk_prefix,
     list_chunks,
     read_in_background,
     replace_disk,
@@ -86,6 +87,17 @@ def test_deleted_third_copy_is_reported_and_repaired(create_cluster, command):
     assert cluster.run_pinch(*command, check=False).returncode
     cluster.wait_until_healthy()
     assert count_replicas(cluster, version, list_chunks(cluster, version)) == {3}
+
+
+def test_raise_that_does_not_fit_is_refused(create_cluster):
+    cluster = create_cluster(3)
+    cluster.kill_nodes("storage-0")
+    cluster.start_node("storage-0", create_small_disk_prefix(cluster, "storage-0", "40m"))
+    cluster.wait_until_healthy()
+    cluster.publish_files(create_random_files(50, 1 << 20, 0), "study")
+    result = cluster.run_pinch("cluster", "set", "copies", 3, check=False)
+    assert result.returncode == 2 and "more on the disk of storage-0" in result.stderr
+    assert cluster.get_status().copy_count == 2
 
 
 def test_status_shows_the_remaining_copying(create_cluster):

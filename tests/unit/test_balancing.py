@@ -220,6 +220,15 @@ def test_third_owner_without_a_substitute_becomes_a_source(change):
     assert all(group.owners[1] == after.epoch and not group.sources for group in after.groups)
 
 
+def test_lowered_count_releases_the_third_copies_of_full_nodes():
+    two = create_placement(4)
+    placement = set_copy_count(two, 3)
+    for index in range(4):
+        placement = set_full(placement, [index])
+    lowered = settle_groups(set_copy_count(placement, 2))
+    assert [set(group.holders) for group in lowered.groups] == [set(group.owners) for group in two.groups]
+
+
 def test_three_copies_need_three_independent_domains():
     with pytest.raises(UsageError, match="has 2: add a node"):
         set_copy_count(create_placement(2), 3)

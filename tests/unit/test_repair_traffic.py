@@ -87,7 +87,8 @@ def test_groups_with_one_survivor_are_more_exposed():
 
 
 @pytest.mark.parametrize("group_count", [256, 1024])
-def test_only_groups_with_other_digests_are_listed(tmp_path, group_count):
+@pytest.mark.parametrize("compares_sizes", [False, True])
+def test_only_groups_with_other_digests_are_listed(tmp_path, group_count, compares_sizes):
     chunks = [
         Chunk(create_chunk_reference(data), memoryview(data))
         for data in map(str.encode, map(str, range(600)))
@@ -100,11 +101,12 @@ def test_only_groups_with_other_digests_are_listed(tmp_path, group_count):
     peer, own = stores
     os.unlink(path := own.get_path(DATASET_ID, chunks[0].reference.digest.hex()))
     os.mkdir(path)
+    os.truncate(own.get_path(DATASET_ID, chunks[1].reference.digest.hex()), 1)
     listed = set()
     for index in range(group_count):
-        request = InventoryRequest(index, group_count)
+        request = InventoryRequest(index, group_count, compares_sizes=compares_sizes)
         request = replace(request, known_digests=own.compute_group_digests(request))
         listed.update(peer.list_chunks(request).get(DATASET_ID, ()))
     groups = {chunk.reference: get_group_index(chunk.reference.digest, group_count) for chunk in chunks}
-    expected_groups = {groups[chunks[0].reference], groups[chunks[-1].reference]}
+    expected_groups = {groups[chunks[index].reference] for index in (0, -1, int(compares_sizes))}
     assert listed == {reference for reference, index in groups.items() if index in expected_groups}

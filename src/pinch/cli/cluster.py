@@ -20,6 +20,7 @@ from pinch.server.metadata.store.settings import MEMBER_COUNT
 from pinch.server.node.settings import Tuning
 from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster.administration import call_cluster, probe_cluster
+from pinch.tools.cluster.copies import change_copy_count
 from pinch.tools.cluster.launcher import (
     DEFAULT_HOST,
     DEFAULT_STORAGE_NODE_COUNT,
@@ -78,7 +79,7 @@ def start_local_cluster(
                 f"`pinch cluster set copies {copies}` lowers the count"
             )
         if copies > current_count:
-            _request_copy_count(config, copies)
+            call_cluster(lambda metadata: change_copy_count(metadata, copies), config)
             _wait_for_status(config, RECONCILE_WAIT_SECONDS, 0)
     replica_count = sum(node.role == "metadata" for node in cluster.nodes)
     click.echo(
@@ -103,14 +104,10 @@ def set_copies(count: int, yes: bool) -> None:
     if count < (current_count := call_cluster(fetch_placement, config).copy_count) and not yes:
         question = f"Delete one of each chunk's {current_count} copies? Two lost nodes can then lose data"
         click.confirm(question, abort=True, err=True)
-    _request_copy_count(config, count)
+    call_cluster(lambda metadata: change_copy_count(metadata, count), config)
     click.echo(
         f"pinch: the cluster keeps {count} copies: `pinch cluster status` shows the progress", err=True
     )
-
-
-def _request_copy_count(config: ClientConfig, count: int) -> None:
-    call_cluster(lambda metadata: metadata.send_request("PUT", "/v1/copies", count), config)
 
 
 def _wait_for_status(

@@ -112,10 +112,10 @@ def update_placement(
     candidates = [index for index, member in enumerate(members) if not member.is_draining]
     homes = _assign_homes(layout, candidates, groups)
     # A death or a full disk moves no home, not even one that an earlier release has left unbalanced.
-    if _describe_shares(members) != _describe_shares(placement.members) or copy_count != placement.copy_count:
+    if _describe_shares(members) != _describe_shares(placement.members) or copy_count < placement.copy_count:
         while _move_homes(layout, candidates, homes):
             pass
-    owners = _assign_owners(members, layout, groups, homes)
+    owners = _assign_owners(members, layout, groups, homes, copy_count < placement.copy_count)
     return Placement(
         epoch,
         members,
@@ -214,13 +214,8 @@ def _assign_homes(layout: _Layout, candidates: list[int], groups: list[Group]) -
         list({layout.partitions[index]: index for index in group.homes if index in eligible}.values())
         for group in groups
     ]
-    loads = Counter(index for assignment in homes for index in assignment)
     for assignment in homes:
-        if len(assignment) > layout.copy_count:  # The count has been lowered.
-            assignment.remove(
-                fullest := max(assignment, key=lambda index: loads[index] / layout.weights[index])
-            )
-            loads[fullest] -= 1
+        del assignment[layout.copy_count :]  # A lowered count drops the home that the raise has added.
     table = _LoadTable(layout, candidates, homes)
     for assignment in homes:
         while len(assignment) < layout.copy_count and (index := table.assign_node(assignment)) is not None:
@@ -252,7 +247,7 @@ def _move_homes(layout: _Layout, candidates: list[int], homes: list[list[int]]) 
 
 
 def _assign_owners(
-    members: list[Member], layout: _Layout, groups: list[Group], homes: list[list[int]]
+    members: list[Member], layout: _Layout, groups: list[Group], homes: list[list[int]], is_lowered: bool
 ) -> list[list[int]]:
     """Replace each dead or bypassed home with a substitute. A node that returns gets its own groups back."""
     candidates = [index for index, member in enumerate(members) if member.is_live and not member.is_draining]
@@ -282,6 +277,7 @@ def _assign_owners(
                 assignment.append(selected)
 
     # Avoided and then full nodes come last. Of those, a holder precedes a home, which would copy chunks.
+    # A lowered count must release the other holders, though: their copies may be what has filled the disks.
     ranks = {index: 2 if members[index].is_full else int(members[index].is_avoided) for index in candidates}
     for rank in sorted(set(ranks.values())):
         indexes = [index for index in candidates if ranks[index] == rank]
@@ -289,7 +285,9 @@ def _assign_owners(
         # A publish writes to every owner, so a third one must be able to accept it.
         owner_count = MIN_COPY_COUNT if rank else layout.copy_count
         for assignment, group, group_homes in zip(owners, groups, homes, strict=True):
-            preferences = (*group.holders, *group_homes) if rank else (*group_homes, *group.holders)
+            preferences = (
+                (*group.holders, *group_homes) if rank and not is_lowered else (*group_homes, *group.holders)
+            )
             add_owners(assignment, (index for index in preferences if index in eligible), owner_count)
         if can_substitute:
             add_substitutes(indexes, owner_count)

@@ -57,6 +57,7 @@ class InventoryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     page_size: Count | None = None
     # By dataset ID, a digest of the requester's chunk names. A dataset with the same digest is not listed.
     known_digests: dict[Identifier, bytes] = {}
+    compares_sizes: bool = False  # The digests cover the files' sizes too.
 
 
 class Inventory(msgspec.Struct, frozen=True):

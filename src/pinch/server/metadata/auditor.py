@@ -186,6 +186,7 @@ class Auditor:
         for dataset in datasets:
             if not dataset.versions:
                 self._states.pop(dataset.record.dataset_id, None)
+        has_dataset = bool(datasets)  # Nodes inspect one without versions too: it may have a study's results.
         datasets = [dataset for dataset in datasets if dataset.versions]
         states = [self._get_state(dataset) for dataset in datasets]
         inspected_at = self._inspected_at
@@ -194,7 +195,7 @@ class Auditor:
             file_count = MIN_COPY_COUNT * sum(len(state.index.prefixes) for state in states)
             due_time = inspected_at + file_count / INSPECTED_FILES_PER_SECOND
             inspects = inspected_at < self._requested_since or started_at > due_time
-            if datasets:
+            if datasets or (has_dataset and inspects and (await self._refresh_placement()).groups):
                 await self._audit_datasets(
                     datasets, Inspection.STATUS if inspects else Inspection.NONE, started_at
                 )
@@ -253,7 +254,7 @@ class Auditor:
             raise ConflictError("the catalog has versions but no placement: finish `pinch metadata restore`")
         for _ in range(MAX_ATTEMPT_COUNT):
             layout_epoch = self._layout.epoch
-            dataset_id = datasets[0].record.dataset_id if len(datasets) == 1 else None
+            dataset_id = datasets[0].record.dataset_id if is_for_publisher else None
             fingerprints = await self._client.fetch_fingerprints(placement, inspection, dataset_id)
             await run_for_each(audit_dataset, datasets, DATASET_CONCURRENCY)
             # After a change of the placement, the listed nodes may have handed their chunks off.

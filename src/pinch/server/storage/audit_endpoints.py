@@ -37,6 +37,7 @@ class AuditEndpoints:
             web.get("/v1/audit/fingerprints", self._get_fingerprints),
             web.get(f"/v1/audit/digests/{DATASET_ID}", self._list_digest_prefixes),
             web.post(f"/v1/audit/hashes/{DATASET_ID}", self._hash_files),
+            web.get("/v1/audit/size", self._get_stored_bytes),
             web.post("/v1/audit/repairs", self._request_repairs),
         )
 
@@ -77,6 +78,16 @@ class AuditEndpoints:
         start, stop = get_integer_parameter(request, "start"), get_integer_parameter(request, "stop")
         return await self._respond_from_thread(
             lambda: b"".join(_list_prefixes(directory, byte) for byte in range(start, min(stop, 256)))
+        )
+
+    async def _get_stored_bytes(self, request: web.Request) -> web.Response:
+        return await self._respond_from_thread(
+            lambda: sum(
+                status.st_blocks * 512
+                for dataset_id in self._store.list_dataset_ids()
+                for _, status in self._store.iterate_file_statuses(dataset_id)
+                if status
+            )
         )
 
     async def _request_repairs(self, request: web.Request) -> web.Response:

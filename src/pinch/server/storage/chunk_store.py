@@ -202,7 +202,9 @@ class ChunkStore:
             for dataset_id in dataset_ids:
                 directory = f"{self.root}/{dataset_id}/{first_byte:02x}"
                 names = self._list_group_names(directory, request)
-                if request.known_digests.get(dataset_id) == _hash_names(names):
+                if (
+                    known_digest := request.known_digests.get(dataset_id)
+                ) and known_digest == self._hash_files(directory, names, request):
                     continue
                 names = list(filter(DIGEST_PATTERN.fullmatch, names))
                 for digest, status in self._iterate_statuses(directory, names):
@@ -221,7 +223,7 @@ class ChunkStore:
         for dataset_id in self.list_dataset_ids():
             directory = f"{self.root}/{dataset_id}/{first_byte:02x}"
             if names := self._list_group_names(directory, request):
-                digests[dataset_id] = _hash_names(names)
+                digests[dataset_id] = self._hash_files(directory, names, request)
                 if directory not in self._durable_directories:
                     unsynced_paths.append(f"{directory}/{names[0]}")
         # As in confirm_chunks. A writer records its path before the rename, so after the listing it is here.
@@ -292,6 +294,13 @@ class ChunkStore:
         with self.disk.guard_operation("read", directory), contextlib.suppress(FileNotFoundError):
             return os.listdir(directory)
         return []
+
+    def _hash_files(self, directory: str, names: list[str], request: InventoryRequest) -> bytes:
+        names, sizes = sorted(names), []
+        if request.compares_sizes:
+            statuses = self._iterate_statuses(directory, list(filter(DIGEST_PATTERN.fullmatch, names)))
+            sizes = [status and status.st_size for _, status in statuses]
+        return blake3(os.fsencode(f"{'/'.join(names)}{sizes}")).digest()
 
     def _list_group_names(self, directory: str, request: InventoryRequest) -> list[str]:
         """Return the names of the regular files in the group's range. Only a symlink costs a system call."""
@@ -409,10 +418,6 @@ def _list_first_bytes(request: InventoryRequest) -> range:
     return range(
         max(start // request.group_count, request.start_byte), min(-(-stop // request.group_count), 256)
     )
-
-
-def _hash_names(names: list[str]) -> bytes:
-    return blake3(os.fsencode("/".join(sorted(names)))).digest()
 
 
 def _write_chunk_file(path: str, chunk: Chunk) -> None:

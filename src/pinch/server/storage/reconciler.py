@@ -370,6 +370,8 @@ class Reconciler:
             RoutedChunkClient(self._http, self._router, member) for member in members if member.is_live
         ]
         selection = InventoryRequest(index, len(placement.groups))
+        # After a restart, a file may have been truncated without a change of its ctime, as by fsck.
+        selection = replace(selection, compares_sizes=index not in self._reconciled_groups)
         digests = await asyncio.to_thread(self._store.compute_group_digests, selection)
         selection = replace(selection, known_digests=digests)
         results = await gather_all(
