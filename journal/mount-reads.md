@@ -97,7 +97,7 @@ What went wrong on the way:
 
 ## Not solved
 
-- **Small `read` calls are not pushed.** The kernel fixes direct I/O at `OPEN`, before the first read, and the page cache costs large reads 1 s/GB and their exact lengths.
+- **Small `read` calls are not pushed** ([small-reads.md](small-reads.md) has the later work). The kernel fixes direct I/O at `OPEN`, before the first read, and the page cache costs large reads 1 s/GB and their exact lengths.
   153,600 cached reads of 4 KiB take 6.3 to 7.0 s against 1.6 locally, as before: about 21 µs for each.
 - **Rows in turn** take 6.7 to 6.9 s against 0.8, of which 3.6 s are stalls. Their plan names blocks, not the faults' ranges.
 
