@@ -85,8 +85,19 @@ length now ends with its block when most faults are at the end of an earlier one
 Cached pages were sampled with `cachestat`, less those that a process has mapped, beside the two tiers. `tests/integration/test_scans.py` does that for scans and for pushes:
 40.5 and 40.0 MiB of 48, with 1.5 and 4.6 MiB of pages.
 
-Five mapped idioms with a budget of 128 MiB had peaks of **117 to 236 MiB.** The likely cause is the pages of closed mappings, which stayed until the kernel reclaimed them.
-They are now dropped when the last process closes the file, which a test checks; the idioms were not sampled again. Between `munmap` and that drop, they are still outside the budget.
+Five mapped idioms with a budget of 128 MiB had peaks of **117 to 236 MiB,** since the pages of closed mappings stayed until the kernel reclaimed them. They are now dropped when
+the last process closes the file. At first an unconfirmed push kept them for up to 2 s, which only the real runs showed; it now keeps them until another file is opened.
+
+| Samples above the budget, one pass each | Drop at close | Also at the next open |
+| --- | --- | --- |
+| `binned_movie_batches` | 44 of 182 | 1 of 181 |
+| `channel_file_ripples` | 7 of 173 | 1 of 172 |
+| `cross_validated_windows` | 13 of 173 | 2 of 183 |
+| `spikeinterface_pulse_traces` | 0 of 148 | 0 of 143 |
+| `whitening_batches` | 4 of 221 | 33 of 216 |
+
+**The target of 0 is met for scans, and missed for mappings.** The single samples lie between `munmap` and the drop, and reach 233 MiB. `whitening_batches` keeps one mapping, beside which
+up to 21 MiB of unmapped pages stay, 8 more than the budget leaves. Dropping them by range would drain every CPU's LRU lists whenever a page of the range is mapped.
 
 ## Pushes in first runs
 

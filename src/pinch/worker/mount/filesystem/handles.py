@@ -14,6 +14,7 @@ class OpenHandles:
         """`descriptor` is that of /dev/fuse."""
         self.counts: dict[int, int] = {}  # By node ID. A mapping keeps its handle open.
         self.filled_node_ids: set[int] = set()  # The open files of the version that may have pages.
+        self._kept_node_id = 0  # A closed file whose pages stay until another file is opened.
         self._threads = threads
         self._readahead = readahead
         self._descriptor = descriptor
@@ -23,9 +24,12 @@ class OpenHandles:
         """Call this for each OPEN, before anything that passes the lead."""
         with self._lock:
             self.counts[node_id] = self.counts.get(node_id, 0) + 1
+            kept_node_id, self._kept_node_id = self._kept_node_id, 0
+        if kept_node_id:
+            self._drop_unused_pages(kept_node_id)
 
     def remove_handle(self, node_id: int, keeps_pages: bool = False) -> int:
-        """Return the number of remaining handles. `keeps_pages` lasts while the server's handle does."""
+        """Return the number of remaining handles. `keeps_pages` is for a file that may be opened next."""
         with self._lock:
             count = self.counts[node_id] = self.counts.get(node_id, 1) - 1  # CREATE is not counted.
             if not count:
@@ -34,13 +38,20 @@ class OpenHandles:
             if not count:
                 self.filled_node_ids.discard(node_id)
                 self._threads.run_watched(self._notify_kernel, kernel.pack_invalidation(node_id))
-            elif count == 1 and not keeps_pages and self._readahead.has_handle(node_id):
-                self._readahead.queue.append((node_id, 0, 0, os.POSIX_FADV_DONTNEED))
+            elif keeps_pages:
+                self._kept_node_id = node_id
+            else:
+                self._drop_unused_pages(node_id)
         return count
 
     def store_content(self, node_id: int, content: bytes) -> None:
         """This overwrites dirty pages, and waits uninterruptibly for a page whose READ is unanswered."""
         self._notify_kernel(kernel.pack_store_header(node_id, len(content)), content)
+
+    def _drop_unused_pages(self, node_id: int) -> None:
+        """Do nothing unless the file's only handle is that of the server's readahead."""
+        if self.counts.get(node_id) == 1 and self._readahead.has_handle(node_id):
+            self._readahead.queue.append((node_id, 0, 0, os.POSIX_FADV_DONTNEED))
 
     def _notify_kernel(self, *pieces: bytes) -> None:
         with contextlib.suppress(OSError):  # The kernel has forgotten the file, or the mount has ended.

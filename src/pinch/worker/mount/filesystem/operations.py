@@ -164,9 +164,7 @@ class Operations:
         if (handle := kernel.HANDLE.unpack_from(arguments)[0]) == SCANNING_HANDLE:
             self._scans.end_scan(node_id)
         # A reader that maps the file again for each range still needs the pushed pages.
-        keeps_pages = node_id in self._handles.filled_node_ids and (
-            node_id in self._nodes or self.pushes.has_batch(node_id)
-        )
+        keeps_pages = node_id in self._handles.filled_node_ids and self.pushes.has_batch(node_id)
         if not self._handles.remove_handle(node_id, keeps_pages):
             self._scans.direct_files.pop(node_id, None)
         if handle in (COUNTED_HANDLE, WRITABLE_HANDLE):
