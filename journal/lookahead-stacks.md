@@ -30,7 +30,7 @@ Both suites were tuned on. The last changes (the claim of a task's plan, cheaper
 
 | Before, after | Median slowdown | Stall s | Prediction CPU s |
 | --- | --- | --- | --- |
-| `unseen` | 2.10, 2.12 | 30.7, 27.3 | 31.0, 28.9; without `segment_sampled_frames` 26.5, 18.4 |
+| `unseen` | 2.10, 2.08 | 30.7, 27.3 | 31.0, 28.9; without `segment_sampled_frames` 26.5, 18.4 |
 | `workflows` | 1.67, 1.57 | 16.5, 12.2 | 22.3, 13.3 |
 | `train_decoder` | 1.36, 1.45 | 1.0, 0.9 | 1.3, 1.0 |
 | `pair_correlations` | 1.86, 1.75 | 2.0, 1.6 | 1.3, 0.7 |
@@ -79,6 +79,7 @@ The package grew from 5,069 to about 5,750 lines. Dropping the scan for containe
 - Preferring a pool's list of batches to the sequence of which they are slices cost `train_decoder` a miss for each batch.
 - Attaching the indexes to each read cost more than attaching them to the checked steps, and needed the same tolerance of outliers.
 - A slow check reads the index too late, which makes the next check fail too. Lists of paths are the slow case.
+- Without stacks, the unit test of ranks in one directory after another has 118 misses instead of 63. Its evidence is marginal, and the cause was not found.
 - `channel_file_ripples` is now matched, but gains little: the mount's readahead makes its steps four times as long as its windows.
 
 ## Untried, in order of expected gain

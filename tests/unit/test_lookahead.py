@@ -272,6 +272,22 @@ def test_loop_is_forecast(name):
     assert is_approximate or outcome.unused_share < 0.4
 
 
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("array", "sorted", "matrix column", "tuples", "keys of a dict", "indirect", "ragged rows", "boxes"),
+        *("files by name", "pairs of a path and a frame"),
+        *("ascending ragged rows in whole chunks", "values and columns of a sparse matrix"),
+        *("batches of a parent", "stack"),
+    ],
+)
+def test_loop_is_forecast_by_scans_if_the_stacks_are_unknown(monkeypatch, name):
+    monkeypatch.setattr(ProcessMemory, "list_interpreter_regions", lambda memory: [])
+    outcome = run_loop(LOOPS[name], FILE_SIZES)
+    assert outcome.miss_count <= outcome.read_count * 0.1
+    assert outcome.unused_share < 0.4
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="No order of the reads is that of the list")
 def test_pool_whose_threads_always_overtake_each_other_is_forecast():
     outcome = run_loop(DRAW_TASKS + "shuffle_interval = 4\n" + THREAD_POOL, FILE_SIZES)

@@ -141,6 +141,16 @@ def test_files_that_are_each_read_at_another_position_are_forecast_whole(without
     assert run_loop(loop, FILE_SIZES).miss_count <= 6
 
 
+def test_deep_paths_that_a_pool_draws_with_replacement_are_forecast():
+    names = [f"ses-{day}/tile.zarr/c/{z}/{y}/{x}" for day in (1, 2) for z, y, x in np.ndindex(10, 4, 4)]
+    loop = f"""
+        from pathlib import Path
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.map(read_file, [Path("/data", name) for name in random.choices({names}, k=400)], 8)
+    """
+    assert run_loop(loop, dict.fromkeys(names, 30_000)).miss_count <= 12
+
+
 def test_tasks_that_a_pool_has_not_begun_are_forecast(without_scans):
     outcome = run_loop("""
         from concurrent.futures import ProcessPoolExecutor

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from pinch.policy.inference.columns import Array
+from pinch.policy.inference.columns import Array, get_distinct
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, is_pointer
 
 # Byte offsets in PyObject, PyVarObject, PyListObject, PyDictObject and PyTypeObject.
@@ -33,7 +33,7 @@ MAX_TEXT_BYTES = 512
 MAX_INTEGER = 1 << 45
 MAX_FIELD_DEPTH = 2
 MAX_TASK_DEPTH = 4  # An executor's `map` wraps each argument in an instance and three tuples.
-MAX_PART_COUNT = 4
+MAX_PART_COUNT = 8
 
 Field = tuple[int, ...]  # The byte offsets of the pointers that lead from an object to one of its parts.
 
@@ -174,7 +174,11 @@ def load_joined_texts(memory: ProcessMemory, lists: Array) -> list[str]:
     lengths, storages = memory.load_words(lists + np.array([[OB_SIZE], [OB_ITEM]]))
     indexes = lengths[:, None] + np.arange(-MAX_PART_COUNT, 0)
     parts = memory.load_words((storages[:, None] + indexes * WORD_BYTES) * (indexes >= 0))
-    texts = load_texts(memory, parts.ravel(), joins_lists=False)
+    addresses = get_distinct(parts.ravel())  # Most parts are shared by many paths.
+    distinct_texts = dict(
+        zip(addresses.tolist(), load_texts(memory, addresses, joins_lists=False), strict=True)
+    )
+    texts = [distinct_texts[address] for address in parts.ravel().tolist()]
     return [
         "/".join(filter(None, texts[start : start + MAX_PART_COUNT]))
         for start in range(0, parts.size, MAX_PART_COUNT)
