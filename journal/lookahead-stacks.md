@@ -37,9 +37,9 @@ Both suites were tuned on. The last changes (the claim of a task's plan, cheaper
 | `unit_waveforms` | **3.57, 4.29** | 7.7, 9.2 | 2.7, 4.9 |
 
 **The median of `unseen` did not move.** Most of its runs have no sequence to find, or had found it within 0.3 s, and wait for late guesses, for the launch and for hits.
-`segment_sampled_frames` took 10.5 CPU s instead of 4.5, and `unit_waveforms` waited longer for the plans of pending tasks. The last changes address those two.
+`segment_sampled_frames` took 10.5 CPU s instead of 4.5, and `unit_waveforms` waited longer for the plans of pending tasks. The last changes cured the second, and part of the first.
 
-Each change by itself, in single runs over emulated `wan` at a load of 30 to 65:
+Each change by itself, in single runs over emulated `wan` at a load of 30 to 85:
 
 | Change | Run | Before, after |
 | --- | --- | --- |
@@ -51,6 +51,9 @@ Each change by itself, in single runs over emulated `wan` at a load of 30 to 65:
 | A median slope, and stops in the unit of the starts | `sleep_state_coupling` | 25, 13 waits for absent blocks |
 | A series of all similar files of a directory | `kspace_slice_dataset` | 22, 15 unpredicted waits |
 | The typical length of a step, not the longest | `unit_waveforms` | Extents of 94, 53 to 61 kB, for reads of 46 kB |
+| A reader claims its task's plan, and a pending cursor lives longer | `unit_waveforms`, against c8d7889's lookahead | Stall 9.4, 3.0 s; unpredicted waits 131, 32; CPU 3.4, 2.4 s; 2.8, 2.1 GB |
+| Eight parts of a path instead of four | A pool that draws Zarr's chunk files with replacement | 1,035, 19 waits for absent blocks |
+| Cheaper checks of names | `segment_sampled_frames` | CPU 9.2, 6.2 s; it was 3.3 to 4.0 with c8d7889 |
 | Rows of a matrix as one sequence | `pair_correlations` | 88, 53 unpredicted waits |
 | Scans get credit for 0.15 s of failure instead of 1 s | `clips_drawn_in_loop` (no sequence) | CPU 2.1, 1.05 s |
 
@@ -78,6 +81,7 @@ The package grew from 5,069 to about 5,750 lines. Dropping the scan for containe
 - A restart on one column of a matrix of pairs displaced the cursor of the other column at every step.
 - Preferring a pool's list of batches to the sequence of which they are slices cost `train_decoder` a miss for each batch.
 - Attaching the indexes to each read cost more than attaching them to the checked steps, and needed the same tolerance of outliers.
+- The cursor of a pending task was abandoned by the age of the step that it borrows, often just before its reader began. A longer lead made that worse.
 - A slow check reads the index too late, which makes the next check fail too. Lists of paths are the slow case.
 - Without stacks, the unit test of ranks in one directory after another has 118 misses instead of 63. Its evidence is marginal, and the cause was not found.
 - `channel_file_ripples` is now matched, but gains little: the mount's readahead makes its steps four times as long as its windows.

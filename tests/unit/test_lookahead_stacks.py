@@ -11,11 +11,13 @@ import pytest
 from pinch.policy.inference.targets import ContiguousArray
 from pinch.worker.ipc.memory_access import pin_process
 from pinch.worker.lookahead import search, segments, stacks
+from pinch.worker.lookahead.cursor import Column, Cursor
 from pinch.worker.lookahead.mapping import AxisMap, Sample
 from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
 from pinch.worker.lookahead.search_budget import PassKind, SearchBudget
+from pinch.worker.lookahead.sequences import Sequence
 from pinch.worker.lookahead.spaces import ByteSpace
-from pinch.worker.lookahead.steps import Step
+from pinch.worker.lookahead.steps import Grouping, Step, StepHistory
 from tests.support.lookahead import run_loop
 
 FILE_SIZES = {f"songs/day-{day}.wav": 50_000_000 for day in range(12)}
@@ -50,6 +52,11 @@ def without_scans(monkeypatch):
 
     for module in (search, segments):
         monkeypatch.setattr(module, "list_segments", fail_scan)
+
+
+@pytest.fixture
+def space():
+    return ByteSpace(ContiguousArray("signal.bin", "", 0, (1 << 20, 384), 2).locate(0, 1)[0][0])
 
 
 def test_loops_and_objects_of_another_thread_are_found():
@@ -164,8 +171,16 @@ def test_tasks_that_a_pool_has_not_begun_are_forecast(without_scans):
     assert outcome.miss_count <= 6
 
 
-def test_readahead_of_a_few_steps_does_not_lengthen_the_others():
-    space = ByteSpace(ContiguousArray("signal.bin", "", 0, (1 << 20, 384), 2).locate(0, 1)[0][0])
+@pytest.mark.parametrize(("index", "is_abandoned"), [(-1, False), (0, True)])
+def test_cursor_of_a_pending_task_outlasts_the_tasks_of_other_readers(space, index, is_abandoned):
+    history = StepHistory(space, Grouping())
+    column = Column(Sequence.from_array(None, np.arange(100)), AxisMap(space, 0))
+    cursor = Cursor(history, column, [(index, Step(((0, 1),), 0, 0, "signal.bin", True, 0, 0))], 1, True)
+    history.step_count = 1000
+    assert cursor.is_abandoned() == is_abandoned
+
+
+def test_readahead_of_a_few_steps_does_not_lengthen_the_others(space):
     axis_map, rows = AxisMap(space, 0), np.random.default_rng(0).integers(0, 1 << 20, 200).tolist()
     for number, row in enumerate(rows):
         start = 768 * row // 4096 * 4096

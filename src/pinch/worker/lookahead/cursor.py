@@ -256,6 +256,8 @@ class Cursor:
 
     def is_abandoned(self) -> bool:
         idle_count = self.history.step_count - max(number for _, number in self._positions.values())
+        if self.is_pending:  # Its only step is older than it, and each reader may have to finish a task.
+            return idle_count > MAX_HORIZON
         return idle_count > (MAX_SKIPPED_COUNT if self.is_finished else MAX_HORIZON // 4)
 
     def create_forecast(self, has_rivals: bool) -> Forecast | None:
