@@ -14,7 +14,6 @@ import uvloop
 
 from pinch.common.errors import PinchError
 from pinch.common.system.executor import FallbackExecutor
-from pinch.common.system.linux import request_short_time_slice
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
@@ -151,7 +150,6 @@ async def serve(
             gc.freeze()
             gc.set_threshold(20_000)
             gc.enable()
-            request_short_time_slice()
             agent = Agent(
                 launch.settings,
                 budget,

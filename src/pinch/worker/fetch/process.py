@@ -17,7 +17,7 @@ from typing import Any
 
 import uvloop
 
-from pinch.common.system.linux import request_short_time_slice, set_parent_death_signal
+from pinch.common.system.linux import set_parent_death_signal
 from pinch.common.system.notices import print_notice
 from pinch.common.system.threads import reduce_thread_address_space
 from pinch.common.transport.sources import SourcePool
@@ -106,7 +106,6 @@ def serve_agent() -> None:
     with contextlib.suppress(OSError):
         set_parent_death_signal(signal.SIGKILL)
     reduce_thread_address_space()
-    request_short_time_slice()
     gc.freeze()
     gc.set_threshold(20_000)
     loop = uvloop.new_event_loop()
