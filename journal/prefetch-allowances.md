@@ -42,8 +42,8 @@ costs as much for 4 MiB as for one block, and the agent merges the small hits of
 ## Fetching
 
 A request has at most 1 MiB. Of overlapping responses, one decrypts into the slots, and a hedge copies only verified blocks
-([journal](../journal/byte-path.md)). The agent starts two *fetch processes* when it uses 60% of a CPU at 200 MB/s or more for half a second, or one at 80% and 50 MB/s. It doubles
-them while they use 85% each: at most one for two CPUs and for each 512 MiB of the memory limit, and none with fewer than three CPUs. They end after 5 s without need.
+([journal](../journal/byte-path.md)). The agent starts two *fetch processes* when it uses 60% of a CPU at 200 MB/s or more, or one at 80% and 50 MB/s, once readers have waited for 40% of a second. It doubles
+them while they use 85% each: at most one for two CPUs and for each 512 MiB of the memory limit, and none with fewer than three CPUs. They end after 3 s without need.
 They only receive and verify. A transfer's slots stay reserved until its process has confirmed their end or has exited. A fetch process
 that is silent for 1 s is killed, and its work is repeated. They end after 30 s of little traffic.
 

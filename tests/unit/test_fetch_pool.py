@@ -45,6 +45,27 @@ def test_count_grows_under_load_up_to_the_limits(
     assert [count := scaling.choose_count(count, 1, 300e6) for _ in expected_counts] == expected_counts
 
 
+@pytest.mark.parametrize(
+    ("stall_shares", "expected_count"), [([1] * 4, 2), ([0] * 12, 0), ([1, 1, 1, 0] * 3, 0)]
+)
+async def test_processes_start_only_while_readers_keep_waiting(monkeypatch, stall_shares, expected_count):
+    clock = SimpleNamespace(seconds=1.0, stall_seconds=0.0)
+    clock.monotonic = clock.thread_time = lambda: clock.seconds
+    monkeypatch.delenv(scaling.COUNT_VARIABLE, raising=False)
+    monkeypatch.setattr(pool, "time", clock)
+    monkeypatch.setattr(scaling, "get_max_count", lambda process_count: 2)
+    pressure = MemoryPressure(0)
+    pressure.add_sample(0, 0)
+    processes = pool.ProcessPool("", create_slot_memory(1), math.inf, pressure)
+    processes.get_stall_seconds = lambda now: clock.stall_seconds
+    for share in stall_shares:
+        clock.seconds += scaling.SAMPLE_SECONDS
+        clock.stall_seconds += share * scaling.SAMPLE_SECONDS
+        processes.record_bytes(100_000_000)
+    assert processes._target_count == expected_count
+    await processes.close()
+
+
 @pytest.mark.parametrize("text", ["-1", "many", "33", "9" * 5000])
 def test_invalid_count_is_refused(monkeypatch, text):
     monkeypatch.setenv(scaling.COUNT_VARIABLE, text)

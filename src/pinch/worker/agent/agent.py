@@ -133,6 +133,7 @@ class Agent:
         self._page_requests = PageRequests(self._services.record, self._sessions, self._stalls)
         self._forecasts = Forecasts(scheduler, self._memory, self._arena.slot_count)
         self._traffic_notice = TrafficNotice(self._services, self._sessions)
+        self._fetch_processes.get_stall_seconds = self._services.record.stall_meter.get_total_seconds
         self._services.fetcher.on_stall = self._reads.decline_readaheads
         self._server = ReaderServer(
             listener,

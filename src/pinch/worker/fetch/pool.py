@@ -35,6 +35,8 @@ class ProcessPool:
         stall_timeout: float,
         pressure: MemoryPressure,
     ) -> None:
+        # Gets a time, and returns the seconds until then in which a reader has waited.
+        self.get_stall_seconds: Callable[[float], float] = lambda now: now
         self._pressure = pressure
         self._ca_certificate = ca_certificate
         self._memory = memory
@@ -49,7 +51,8 @@ class ProcessPool:
         self._ended_cpu_seconds = 0.0
         self._next_start_time = 0.0
         self._sample_time, self._busy_time = time.monotonic(), 0.0
-        self._sample_bytes = 0
+        self._sample_bytes = self._stalled_sample_count = 0
+        self._stall_seconds = 0.0  # At `_sample_time`.
         self._cpu_seconds = {0: time.thread_time()}  # At `_sample_time`, by `process_id`. 0 is the agent.
         if self._target_count:
             self._check_processes()
@@ -65,8 +68,10 @@ class ProcessPool:
         cpu_seconds = {0: time.thread_time()} | {item.process_id: item.cpu_seconds for item in ready}
         shares = [(value - self._cpu_seconds.get(key, value)) / seconds for key, value in cpu_seconds.items()]
         is_needed = scaling.needs_process(sum(shares), bytes_per_second)
-        # The first window of any plan keeps the agent busy for one sample.
-        is_sustained = is_needed and self._busy_time == self._sample_time
+        previous_seconds, self._stall_seconds = self._stall_seconds, self.get_stall_seconds(now)
+        is_stalled = self._stall_seconds - previous_seconds >= scaling.MIN_STALL_SHARE * seconds
+        self._stalled_sample_count = self._stalled_sample_count + 1 if is_needed and is_stalled else 0
+        is_sustained = self._stalled_sample_count >= (1 if ready else scaling.MIN_STALLED_SAMPLE_COUNT)
         if is_needed:
             self._busy_time = now
         if (

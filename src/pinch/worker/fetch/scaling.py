@@ -19,7 +19,9 @@ BUSY_PROCESS_CPU_SHARE = 0.85
 MIN_BYTES_PER_SECOND = 200e6
 # Small transfers cost more for each byte. If they saturate the agent, the readers wait for its CPU time.
 SATURATED_AGENT_CPU_SHARE, MIN_SATURATED_BYTES_PER_SECOND = 0.8, 50e6
-IDLE_SECONDS = 5  # Processes end after this long in which the agent could have done their work.
+# The first window of any plan keeps the agent busy for a few samples, and then the readers compute.
+MIN_STALL_SHARE, MIN_STALLED_SAMPLE_COUNT = 0.4, 4
+IDLE_SECONDS = 3  # Processes end after this long in which the agent could have done their work.
 
 
 def read_fixed_count() -> int | None:
