@@ -13,7 +13,15 @@ The logs of 10 runs of `workflows` were read too, and one rule was designed on `
 
 ## Result
 
-RESULT
+The day's 24 runs, in three alternating passes at a load of 58 to 75. "Before" is e5e3390. "After" is da647cf3, **which also has changes to lookahead, the scheduler and the mount.**
+
+| | Stall s | Unpredicted | Not requested | Late | Manifest | Launch and exit | Wall s | GB fetched |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 10.0, 8.9, 9.2 | 3.5 to 4.2 | 1.1 to 1.3 | 3.5 to 4.2 | 0.35 | 6.5 to 7.5 | 75.7, 64.1, 66.2 | 1.9 to 2.0 |
+| After | 7.0, 6.6, 6.4 | 2.6 to 3.0 | 1.0 to 1.4 | 2.4 to 2.7 | 0.01 | 6.8 to 8.4 | 75.5, 66.8, 61.6 | 2.1 |
+
+**The wall times do not resolve the gain,** since the residual varied from 6 to 18 s. Most of the gain in stall is the padding's, which a full-size version already had.
+`unseen` was not timed again as a whole. In one pass between the changes, `segment_sampled_frames` stalled 12.6 s instead of 9.9, for 1.2 GB instead of 0.8. Lookahead's blocks were hardly used in it, and the cause is unknown.
 
 ## Each change
 
@@ -26,7 +34,7 @@ RESULT
 | tifffile reads an entry of the cached page directory between two frames, which hid their stride | Strides are also sought among the fetched visits alone (5620c7bd) | `interleaved_tiff_planes`: 840 to 379 MB (simulated) |
 | Reads that alternate between two arrays of one file counted as scattered | A read is near if one of its stream's last three is (5620c7bd) | `sparse_rows_by_cell_type`: 20.8 to 16.2 s (simulated) |
 | The first small file waited for its manifest page | Those pages are preloaded on a quiet cluster (bbef2430) | 22 to 44 ms in two thirds of `day`'s runs |
-| A reader that overlaps its misses confirmed a stream before any block had arrived | Beyond 8 overlapping misses, wide plans pause and new ones get no credit (4ae5aaa1) | Two Parquet columns: 103 to 117 MiB for 70 before, 89 to 99 after |
+| A reader that overlaps its misses confirmed a stream before any block had arrived | Beyond 8 overlapping misses, wide plans pause and new ones get no credit (4ae5aaa1) | Two Parquet columns: 103 to 117 MiB for 70 before, 89 to 105 after. It took 1.0 to 1.3 times as long as without prefetch |
 | In a pool, the entries that a reader had skipped waited for 6 matches of each thread, and filled its plan's share | They expire at a miss if one reader has made the last 3 matches (b4b6f608) | `template_from_random_splits`, not requested: 3.8 and 0.8 s before, 0.8 and 0.5 after |
 | Data after a header was a second miss | The first miss in a kind of directory also fetches the file's first MiB, on a quiet cluster (673e1fdf) | Recordings: 2% of the geometric mean (simulated) |
 
