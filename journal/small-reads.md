@@ -80,6 +80,9 @@ cold Python: 19 to choose the window, 19 to record it, and the rest in many smal
 A wrong guess: rows in turn were thought to be unaffected. They went from 8,600 to 21,700 accesses, because the estimate no longer fell to the aligned windows. A window of any
 length now ends with its block when most faults are at the end of an earlier one: 7,200 to 7,600 accesses.
 
+Holding also kept the first, overshooting estimate until pushes fixed it: 72 KiB for records of 60 kB, each of which then counted a second block towards `--max-fetch`.
+Only a small increase is held now, and a fixed estimate's last pages add no block.
+
 ## The budget
 
 Cached pages were sampled with `cachestat`, less those that a process has mapped, beside the two tiers. `tests/integration/test_scans.py` does that for scans and for pushes:

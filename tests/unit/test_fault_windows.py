@@ -73,3 +73,11 @@ def test_reader_that_skips_pages_and_returns_for_them_gets_whole_runs():
     fault_ratio, page_ratio = touch_pages(FaultWindows(), ranges)
     assert fault_ratio < 2
     assert page_ratio < 1.2
+
+
+@pytest.mark.parametrize("learning_count", range(3, 12))
+def test_fixed_estimate_that_has_overshot_adds_no_block(learning_count):
+    windows, starts = FaultWindows(), range(0, 1 << 20, 1024)
+    touch_pages(windows, [range(start, start + 15) for start in starts[:learning_count]])
+    for start in starts[learning_count:50]:
+        assert windows.choose_window(start * PAGESIZE, is_estimate_fixed=True)[2] <= (start + 16) * PAGESIZE

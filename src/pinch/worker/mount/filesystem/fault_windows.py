@@ -31,6 +31,7 @@ DECREASE_ACCELERATION, INCREASE_ACCELERATION = 9 / 8, 2
 # it by a single window.
 HOLD_COUNT = 24
 MAX_HELD_BYTES = 256 << 10
+MAX_HELD_INCREASE = 1 / 8  # A larger one has probably overshot.
 
 
 @dataclass(slots=True)
@@ -93,7 +94,11 @@ class FaultWindows:
         is_revisiting = self._is_revisiting(offset, is_long)
         if is_long:
             start, end = offset, offset + round_to_pages(self._estimate_bytes)
-            end += -end % BLOCK_BYTES * is_revisiting
+            if is_revisiting and self._estimate_bytes < BLOCK_BYTES:
+                end += -end % BLOCK_BYTES
+            elif is_estimate_fixed and end % BLOCK_BYTES <= min(MIN_WINDOW_BYTES, (end - start) // 4):
+                # Nothing corrects a fixed estimate, so its last pages must not count another block as read.
+                return FaultExtent(offset, offset, end), start, end - end % BLOCK_BYTES
         else:
             length = round_to_pages(BLOCK_BYTES if is_revisiting else ALIGNED_WINDOW_BYTES)
             start = offset - offset % length
@@ -118,15 +123,16 @@ class FaultWindows:
             end = offset + mmap.PAGESIZE
             return max(end - min(length, MAX_BACKWARD_BYTES), 0), end
         if extent.end <= extent.estimated_end <= offset < extent.end + MIN_WINDOW_BYTES:
+            is_held = self._estimate_bytes <= MAX_HELD_BYTES and self._increase <= MAX_HELD_INCREASE
+            self._hold_count = HOLD_COUNT * is_held
             self._increase_estimate()
-            self._hold_count = HOLD_COUNT * (self._estimate_bytes <= MAX_HELD_BYTES)
         else:
             self._hold_count = 0
         # The skipped pages add no block, and a strided reader returns for them in its next pass.
         end = extent.estimated_end if offset < extent.estimated_end else offset + length
-        return extent.end, min(
-            end, (offset | BLOCK_BYTES - 1) + 1
-        ) if end - offset <= MIN_WINDOW_BYTES else end
+        if end - offset <= MIN_WINDOW_BYTES:
+            end = min(end, (offset | BLOCK_BYTES - 1) + 1)
+        return extent.end, end
 
     def _decrease_estimate(self) -> None:
         if self._hold_count:
