@@ -12,3 +12,4 @@ Shared proxies, demand priority and direct bulk reads have been measured with 16
 6. What is the slowdown of the lab at peak with 56 workers?
 7. What do 200 readers lose when a storage node is killed or goes silent, and when the leading replica is killed?
 8. Which TLS group is negotiated?
+9. Do the replicas keep up with 150 runs a second on these machines, after the changes below?
