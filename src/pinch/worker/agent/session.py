@@ -121,8 +121,7 @@ class Session:
         self.manifest = Manifest(self.version.root, self.pages.get_page)
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
         self._loaded_directories: deque[bytes] = deque(maxlen=DIRECTORY_CACHE_SIZE)
-        self.traces = TraceExchange(self, services, run_id)
-        self.traces.awaits_shared_start = admission.is_burst
+        self.traces = TraceExchange(self, services, run_id, admission.is_burst)
 
     @functools.cached_property
     def predictors(self) -> "Ensemble":

@@ -28,7 +28,8 @@ SHARED_START_RUN_ID = "0" * 32
 
 
 class TraceExchange:
-    def __init__(self, session: "Session", services: "Services", run_id: str) -> None:
+    def __init__(self, session: "Session", services: "Services", run_id: str, is_burst: bool) -> None:
+        """is_burst says that the run was admitted among many, as when a study starts."""
         self.library = TraceLibrary(
             run_id,
             services.budget.trace_bytes,
@@ -49,7 +50,7 @@ class TraceExchange:
         self._is_redundant = False  # The cluster has declined the trace, since it has equal ones.
         self._live = LiveExchange(self.library, self._query, self._send_live_request, self._follow_live_trace)
         self._has_initial_plan = False
-        self.awaits_shared_start = False  # Set during a burst of admissions.
+        self._is_burst = self._awaits_shared_start = is_burst
 
     @property
     def memory_bytes(self) -> int:
@@ -67,7 +68,7 @@ class TraceExchange:
             self._has_initial_plan = any(
                 item.query.command_key == self._query.command_key for item in summaries
             )
-            self.awaits_shared_start &= not self._has_initial_plan
+            self._awaits_shared_start &= not self._has_initial_plan
             self._services.start_prediction_task(self._live.run(self._has_initial_plan))
 
     def note_file(self, path: bytes) -> None:
@@ -81,7 +82,7 @@ class TraceExchange:
         if (
             self._services.settings.is_prefetch_enabled
             and len(self._paths) in SEARCH_FILE_COUNTS
-            and not is_following
+            and not (is_following or self._is_burst)  # A replica answers no search during a burst.
         ):
             self._services.start_prediction_task(self._search_traces())
 
@@ -119,8 +120,8 @@ class TraceExchange:
 
     def _follow_shared_start(self) -> None:
         """Request a study's common headers at once, as a trace of their own (journal/many-machines.md)."""
-        if self.awaits_shared_start and (segment := self.library.find_shared_start(self._query.program_key)):
-            self.awaits_shared_start = False
+        if self._awaits_shared_start and (segment := self.library.find_shared_start(self._query.program_key)):
+            self._awaits_shared_start = False
             # The size selects the widest first window.
             summary = TraceSummary(SHARED_START_RUN_ID, self._query, 0, 1, 1 << 40, False)
             self.library.add_segment(summary.run_id, 0, segment)
