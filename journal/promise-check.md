@@ -837,3 +837,44 @@ of which 10 paused a run, and 34,720 operations. Its herds got no bytes from pee
 **Not covered:** a worker that is cut off, or whose scratch disk is full; lost tasks, concurrent commits of a study, `provenance`,
 and uncommitted results across a restore; the disk tier; failing disks and power loss; the audit without 33 of the large cluster's 37 nodes.
 The other clients, such as the shared agent, ran once without node faults, and had no violation.
+
+## Three copies and repair (24806b0)
+
+The tester is a model that had written none of the code. **Scripts found two ways to lose acknowledged data and one way to fill a cluster for good. The checker found none of them.**
+0146b1c fixes all three. Each script passed without its trigger, and passes with the fix. All clusters ran as processes on one busy machine.
+
+| Trigger | Result | Cause |
+| --- | --- | --- |
+| A study's uncommitted results are truncated on a stopped node | The status was healthy, and the loss of the other disk lost them | Owners compared only names, and the audit skipped a dataset without versions |
+| A file's size shrinks and its ctime stays, set with `debugfs` | The status was healthy, an append inherited the file, and the next loss lost the version | The same comparison. The inspection trusts an old ctime |
+| `set copies 3` on disks that are 70% full, and then `set copies 2` | Every disk filled, 1,171 of 1,458 third copies stayed, and publishes failed | Nothing checked the space, and full nodes kept their groups |
+
+The first two were regressions: c8d7889 compared sizes, and passes both scripts. The checker's damage changes the ctime, and its clusters have several datasets, which hid them.
+The raise is now refused. Lowering the count also freed disks that publishes had filled: equal ones, unequal ones, and one that filled first.
+
+**These held,** judged by the files on the disks and by full reads: a cluster that 9fa215b wrote moved nothing, went to three copies, grew from 4 to 17 nodes beside two empty disks, shrank to 5,
+and kept its count across a restore of the old backup. So did the loss of two of three machines, a full or paused third node, jobs that began before a change of the count, and 17 changes beside appends and `gc`.
+
+| Repair, one trial each | The status said | Observed |
+| --- | --- | --- |
+| A dead node of 6, with a limit of 1.5 MB/s for each node | 7.6 MiB/s, 17 s left | 7.3 MiB/s, 12 to 16 s |
+| Its empty replacement | 1.5 MiB/s, 97 s left | 91 to 96 s |
+| An empty node of 3, whose two sources serve a reader | 42 to 46 MiB/s | 42 MiB/s; 572 MiB in 14 s, or in 3 to 6 s without the reader |
+
+**The checker** gained `--copies 3`. It ran with TLS, unequal tmpfs disks, appends and studies. A mutant that ignores `set copies 3` fails it.
+
+| Seed | Commit | Storage nodes | Node and cluster faults | Of two nodes at once | Changes to 2 copies and back | Operations | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 92001 | Shortly before 24806b0 | 5 | 44 | 9 | 3 | 97,742 | 1, of the machine |
+| 92003 | 24806b0 | 6, on 3 machines | 46 | 12 | 4 | 120,581 | 0 |
+| 92004 | 17cb9a2, with the fix | 5 | 21 | 5 | 3 | 53,710 | 0 |
+
+Other programs filled the machine's disk during the first run. An export failed with ENOSPC, and the run ended before its audit.
+
+**Not fixed,** and no data was lost:
+
+- If two disks are emptied and their nodes return before they count as dead, chunks with one copy are repaired no sooner than the others. With two dead nodes, they are first.
+- While groups moved with one of three machines dead, the status said that 132 chunks lacked a third copy, although all were on only two machines. It was `degraded`.
+- With three copies configured and two machines left, a drain was accepted and had not ended after 6 s. By the code, it waits for a third machine.
+
+**Not covered:** real machines, limited links, power loss, failing disks with three copies, and two nodes behind a firewall at once.
