@@ -78,10 +78,10 @@ class IndexPredictor:
         run = self._history.run
         is_jump = run.access_count == 1 or (run.start > 0 and run.length < MIN_SCAN_BYTES)
         # Without a request, the reader has copied the block: from the page cache, if it is in the disk tier.
-        is_late = scheduler.request_count > 0 and (
-            read.is_on_disk
-            or (is_jump and run.access_count <= MAX_LATE_READ_COUNT and not (own_plans or read.is_cached))
-        )
+        is_waiting = scheduler.request_count > 0
+        # A wait for a guess helps a search that runs anyway, but does not justify starting the process.
+        may_be_late = self._is_useful and is_jump and run.access_count <= MAX_LATE_READ_COUNT
+        is_late = is_waiting and (read.is_on_disk or (may_be_late and not (own_plans or read.is_cached)))
         # A plan that names a read without having fetched it has lost its position or its credit.
         is_missed = read.is_absent or is_late or (read.is_costly and not own_plans)
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
