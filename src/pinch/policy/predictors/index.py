@@ -12,7 +12,7 @@ from pinch.policy.inference.protocol import NO_STREAM, PATH_ENCODING, Forecast
 from pinch.policy.predictors.arbiter import Arbiter
 from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
 from pinch.policy.predictors.history import History, Run
-from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
+from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, TRUSTED_ACCURACY, Plan, Prediction
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.policy.scheduler.waste import SourceStatistics
 
@@ -102,7 +102,10 @@ class IndexPredictor:
         ):
             self._jump_count, self._missed_run = self._jump_count + 1, run
             is_replaying = any(
-                plan.is_trusted and plan.prediction.priority < Priority.READ for plan in scheduler.plans
+                plan.prediction.is_exhaustive
+                and plan.accuracy > TRUSTED_ACCURACY
+                and plan.prediction.priority < Priority.READ
+                for plan in scheduler.plans
             )
             self._is_useful = round(self._jump_count) >= (
                 DIVERGENCE_JUMP_COUNT if is_replaying else MIN_JUMP_COUNT
