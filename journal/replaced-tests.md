@@ -69,3 +69,22 @@ These tests stay weaker:
 | `test_backends.py::test_suite_passes` | A budget of 32 MiB instead of 8, which no longer admits 19 datasets |
 | `test_disk_faults.py` | A node on a loop disk states a capacity, and so keeps its share |
 | `test_memory_pressure.py` | One expected tier has 28.8 MiB instead of 29.7, since the chunks' tables are now budgeted |
+
+## Changes since c8d7889
+
+A model that wrote none of them read the diff of each modified test file. No file was deleted. It ran none of these tests, and found no change that hides a fault.
+Another read the tests of placement, migration and URL arguments: `test_balancing` is as strict with two copies, and with three it accepts two owners without
+checking that no third was possible. Most other edits follow a renamed class or add cases. `test_fault_windows` and `test_layers` are stricter.
+
+These tests are weaker:
+
+| Test or assertion | Reason |
+|---|---|
+| `run_loop` of the lookahead tests has a clock that stands still, and no limit of 100 slices for each miss. A search that became slower, or that the budget would stop, passes | The machine's speed decided the outcome. `test_lookahead_stacks` tests the budget by itself, and only benchmarks show that a search ends in time |
+| The tests of a hung disk and of demand's priority in `test_disk_copier` set `MAX_BATCH_BLOCKS` to 1. Neither covers a job of several reads, nor a late read through asynchronous I/O | Their stubs replace `read_views`, which a direct batch bypasses. A batch is detached by the same code |
+| A failed write in `test_disk_copier` has an invalid offset, and is no longer injected | The same. It now runs with and without asynchronous I/O |
+| `scrape_node` counts a gauge without a series as exported, so any alert may name a gauge that never has a value | `pinch_slow_probe_seconds` has no series in a healthy cluster. `test_slow_nodes` checks its series |
+| Padding may be a hundredth of the version on a quiet cluster, instead of a thousandth | By design. A busy cluster keeps the thousandth |
+| A saturated agent at 150 MB/s may start one fetch process, instead of none | By design. New cases require none at 20 MB/s, at 70% of a core, and while no reader waits |
+| Demand may bypass a slow cache node, and prefetch does so only after a response has delayed a reader | By design. The replacement checks both, and the recovery |
+| The test of a slow demand read has one user on a simulated disk, instead of two with threads | `test_users_get_equal_shares` has two users. It checks their shares, not an exact order |
