@@ -153,3 +153,5 @@ Ranges over three passes of `--short --seed 73` on a 32-vCPU machine over emulat
 - **The day's mix shows no change.** Launch, exit and the residual together exceed its stall in every pass.
 - **`real` hardly waits for the disk tier now,** but its unpredicted and late stalls are longer. In the third pass, `unit_waveforms` had 15.8 of the 23.3 s of late stall.
 - **The agent is the largest part of the added CPU time** in every suite. Prediction has been tuned on `unseen` since its first figure of 2.79.
+
+[small-transfers.md](small-transfers.md) has the later account of `real`: at full size, and for each read and transfer.
