@@ -82,6 +82,8 @@ The package grew from 5,069 to about 5,750 lines. Dropping the scan for containe
 - Preferring a pool's list of batches to the sequence of which they are slices cost `train_decoder` a miss for each batch.
 - Attaching the indexes to each read cost more than attaching them to the checked steps, and needed the same tolerance of outliers.
 - The cursor of a pending task was abandoned by the age of the step that it borrows, often just before its reader began. A longer lead made that worse.
+- The read of a `.npy` header created the space of the whole file under the array's key, so every extent was 128 bytes early, and rows had no known length.
+- For rows of a few hundred bytes, the mount reads aligned windows of 32 KiB, which start up to 28 KiB before the row. Those steps matched no map.
 - A slow check reads the index too late, which makes the next check fail too. Lists of paths are the slow case.
 - Without stacks, the unit test of ranks in one directory after another has 118 misses instead of 63. Its evidence is marginal, and the cause was not found.
 - `channel_file_ripples` is now matched, but gains little: the mount's readahead makes its steps four times as long as its windows.

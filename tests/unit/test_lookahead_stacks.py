@@ -180,6 +180,27 @@ def test_cursor_of_a_pending_task_outlasts_the_tasks_of_other_readers(space, ind
     assert cursor.is_abandoned() == is_abandoned
 
 
+def test_gathers_through_aligned_windows_are_forecast_exactly():
+    """The read of the header has no position in the array, and must not determine its origin."""
+    array = ContiguousArray("features.npy", "", 128, (2_000_000, 96), 4)
+
+    def locate_rows(reads):
+        return [(read, location) for read in reads for location in array.locate(read.offset, read.length)]
+
+    loop = """
+        read(0, 4096, "features.npy")
+        def gather_rows(rows):
+            for offset in 128 + 384 * rows:
+                is_aligned = random.random() < 0.7
+                size = 32_768 if is_aligned else 4096
+                read(offset // size * size, 32_768 if is_aligned else 4096, "features.npy")
+        for _ in range(6): gather_rows(np.sort(draw_rows(200)))
+    """
+    outcome = run_loop(loop, {"features.npy": 768_000_128}, locate_rows)
+    assert outcome.miss_count <= 40
+    assert outcome.unused_share < 0.1
+
+
 def test_readahead_of_a_few_steps_does_not_lengthen_the_others(space):
     axis_map, rows = AxisMap(space, 0), np.random.default_rng(0).integers(0, 1 << 20, 200).tolist()
     for number, row in enumerate(rows):

@@ -21,6 +21,7 @@ MIN_CONTAINER_BITS, MIN_RAW_BITS = 18, 26
 # For a known map: the evidence in a sequence that is stored like the last one, and in a match at its start.
 SAME_ENCODING_BITS, SAME_LENGTH_BITS, LOOP_START_BITS = 4, 4, 10
 NEIGHBOR_COUNT = 2 * RECENT_STEP_COUNT
+MAX_HIDDEN_COUNT = 8  # Of the first steps of a loop, by a cache.
 NAME_COUNT, NAME_BITS = 3, 10
 MAX_NAME_DISTANCE = 24  # In elements, between the names of consecutive steps.
 MIN_MEMBER_COUNT = 14  # By then, a sequence that the steps follow in order has usually been found.
@@ -35,8 +36,9 @@ class Candidate(NamedTuple):
 
     @property
     def is_restart(self) -> bool:
-        """Whether it has the known map, and its first value is that of a step."""
-        return bool(self.column.axis_map.samples) and self.column.sequence.bounds.start == self.pairs[0][0]
+        """Whether it has the known map, and one of its first values is that of a step."""
+        skipped_count = self.pairs[0][0] - self.column.sequence.bounds.start
+        return bool(self.column.axis_map.samples) and skipped_count < MAX_HIDDEN_COUNT
 
     @property
     def rank(self) -> tuple[bool, int, bool, bool, int]:
@@ -115,7 +117,13 @@ def score_restart(column: Column, steps: list[Step], row: int, previous: Cursor)
         before, size = starts[: first_index - indexes.start][::-1], axis_map.space.sizes[axis_map.axis]
         skipped_count = int(np.logical_and.accumulate((before >= -axis_map.length) & (before < size)).sum())
     # A cache may hide a loop's first steps, but a match far from its start is usually a coincidence.
-    bits += previous.step_bits + LOOP_START_BITS - 3 * math.log2(1 + min(skipped_count, NEIGHBOR_COUNT))
+    is_alike = (sequence.encoding, len(sequence.bounds)) == (old_sequence.encoding, len(old_sequence.bounds))
+    is_alike &= sequence.bounds != UNBOUNDED and previous.remaining_count <= NEIGHBOR_COUNT
+    bits += (
+        previous.step_bits
+        + LOOP_START_BITS
+        - (3 - 2 * is_alike) * math.log2(1 + min(skipped_count, NEIGHBOR_COUNT))
+    )
     if (
         sequence.owner_address == old_sequence.owner_address != 0
         and previous.remaining_count > NEIGHBOR_COUNT

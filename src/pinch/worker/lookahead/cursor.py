@@ -278,7 +278,9 @@ class Cursor:
 
     def _extend_forecast(self) -> Forecast | None:
         span = self._get_span()
-        horizon = min(max(4 * self.step_count, MIN_HORIZON), MAX_HORIZON) + len(span)
+        horizon = min(max(4 * self.step_count, MIN_HORIZON * (1 + 3 * self.is_repeated)), MAX_HORIZON) + len(
+            span
+        )
         if self.step_count >= self._next_fit_count:
             self._fit_maps(refits=True)
         if not self._is_loaded and self._indexes.stop < span.stop + horizon // 2:

@@ -275,7 +275,12 @@ class Lookahead:
         if not tracks or self._match_loops(tracks) or not self._budget.may_borrow:
             return
         restarted = [track for track in tracks if track.previous]
-        if not (restarted and self._match_batches(restarted, self._search.iterate_restart_batches(memory))):
+        if not (
+            restarted
+            and self._match_batches(
+                restarted, self._search.iterate_restart_batches(memory, self._near_objects)
+            )
+        ):
             self._match_batches(tracks, self._search.retained_batches if self._budget.has_credit else ())
 
     def _list_recent_cursors(self) -> list[Cursor]:

@@ -90,6 +90,8 @@ class Locator:
         for read, number in zip(reads, self._read_numbers, strict=False):
             known = read_locations.get(id(read), [])
             is_metadata = read.length <= MAX_MINOR_BYTES and read.path.endswith(HDF5_SUFFIXES)
+            # The space of the whole file would take the key of the array's, which has another origin.
+            is_metadata |= not read.offset and read.path.lower().endswith(".npy")
             if not known and read.file_size >= MIN_TARGET_BYTES and not is_metadata:
                 known = ContiguousArray(read.path, "", 0, (read.file_size,), 0).locate(
                     read.offset, read.length

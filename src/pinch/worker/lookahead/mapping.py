@@ -5,12 +5,13 @@ deviation is interpolated between the values that have been read.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from typing import NamedTuple
 
 import numpy as np
 
 from pinch.policy.inference.columns import Array, get_quantile
+from pinch.policy.inference.source import BLOCK_BYTES
 from pinch.worker.lookahead.spaces import Space
 from pinch.worker.lookahead.steps import Step
 
@@ -22,6 +23,7 @@ MIN_INTERPOLATED_COUNT = 12
 MAX_SLOPE_SAMPLE_COUNT = 32
 MAX_LENGTH_SPREAD = 4  # In pages.
 SETTLED_SAMPLE_COUNT = 16
+ALIGNED_WINDOW_BYTES = BLOCK_BYTES // 2  # As in mount/filesystem/fault_windows.py.
 OUTLIER_SHARE = 0.05
 OUTLIER_ROUND_COUNT = 3
 ERROR_MULTIPLE = 3  # Interpolation errs the most in the largest gaps between samples.
@@ -67,6 +69,21 @@ def fit_line(values: Array, positions: Array) -> tuple[Array, Array]:
     deviations = values - values.mean(axis=-1, keepdims=True)
     scales = (deviations * (positions - positions.mean())).sum(axis=-1) / (deviations**2).sum(axis=-1)
     return scales, positions - positions.mean() - scales[..., None] * deviations
+
+
+def align_windows(starts: Array, stops: Array) -> bool:
+    """If the mount has served many of the steps by aligned windows, replace its other short ranges by those.
+
+    It does so once the page faults have shown that the reader touches only a few pages in each step.
+    """
+    phases = (starts[stops - starts == ALIGNED_WINDOW_BYTES] % ALIGNED_WINDOW_BYTES).tolist()
+    phase, count = max(Counter(phases).items(), key=lambda item: item[1], default=(0, 0))
+    is_short = stops - starts <= ALIGNED_WINDOW_BYTES
+    if count < max(MIN_OBSERVED_COUNT, len(phases) / 2, len(starts) / 8) or is_short.mean() < 1 / 2:
+        return False
+    starts -= (starts - phase) % ALIGNED_WINDOW_BYTES
+    stops[is_short] = starts[is_short] + ALIGNED_WINDOW_BYTES
+    return True
 
 
 def get_median_slope(values: Array, positions: Array) -> float:
@@ -131,7 +148,10 @@ class AxisMap:
         rows = [(value, next_value, *self.get_range(step)) for value, next_value, step in self.samples]
         rows = rows[:-1] if self.side == STOP and len(rows) > 2 else rows  # The last step may be incomplete.
         values, next_values, starts, stops = np.array(rows, np.float64).T
+        is_aligned = self.space.is_bytes and self.side == START and align_windows(starts, stops)
         granule = get_granule(starts) if self.space.is_bytes else 1
+        if is_aligned:
+            granule = ALIGNED_WINDOW_BYTES
         if len(values) < MIN_ESTIMATE_COUNT:
             granule = math.gcd(granule, get_granule(np.append(starts, stops)))
         scale, residuals = fit_line(values, starts)
@@ -190,7 +210,9 @@ class AxisMap:
             is_single &= (
                 lengths <= high + self.space.tolerance
             )  # The steps have one length. The others include readahead.
-        granule = math.gcd(get_granule(stops[is_single]), granule)
+        if is_aligned:
+            is_single &= lengths <= get_quantile(lengths[is_single], OUTLIER_SHARE) + granule
+        granule = granule if is_aligned else math.gcd(get_granule(stops[is_single]), granule)
         self._stop = fit_edge(-centers[is_single], -stops[is_single], granule, self.space.miss_cost)
         self.length = get_quantile((stops - starts)[is_single])
         self._max_margin = self.length / 4 if self.scale == scale and not is_known else 0

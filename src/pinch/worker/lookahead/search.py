@@ -37,7 +37,7 @@ MAX_RETAINED_LENGTH = 1 << 16
 MAX_PAIR_COUNT = 96
 MIN_TABLE_LENGTH = 16
 MAX_RECENT_COUNT = 4
-NEAR_GROUP_COUNT = 2
+NEAR_GROUP_COUNT = MIN_FILE_PASS_COUNT = 2
 MAX_FILE_COLUMN_COUNT = 32
 NARROW_STEPS, WIDE_STEPS = range(2, 5), range(5, 17)  # Only a matrix without a header needs them.
 
@@ -58,18 +58,20 @@ class Search:
         # The starts of the containers of the last two passes. A later step may identify one of them.
         self.retained_batches = [Batch(), Batch()]
         self.reachable_sequences: list[Sequence] = []  # Of the reader, in the last pass from its stacks.
+        self._pass_count = 0  # Over containers, since the last result.
         self._list_suffixes = list_suffixes  # Of the names that are sought, if any are.
         # The last sequence found in each segment. Allocators reuse addresses, so the next is often there too.
         self._recent: OrderedDict[tuple[int, int], Result] = OrderedDict()
 
     def add_result(self, sequence: Sequence) -> None:
         key = sequence.memory.pid, (sequence.owner_address or sequence.address) // SEGMENT_BYTES
+        self._pass_count = 0
         self._recent.pop(key, None)
         self._recent[key] = Result(sequence, sequence.memory.load_word(sequence.owner_address + OB_TYPE))
         if len(self._recent) > MAX_RECENT_COUNT:
             self._recent.popitem(last=False)
 
-    def iterate_restart_batches(self, memory: ProcessMemory) -> Iterator[Batch]:
+    def iterate_restart_batches(self, memory: ProcessMemory, near_objects: list[int]) -> Iterator[Batch]:
         """Yield the sequences that are stored like the last ones. Forked workers have the same layout."""
         groups: set[object] = set()
         for result in reversed(self._recent.values()):
@@ -83,6 +85,8 @@ class Search:
                 sequences = self._list_selections(memory) + self.list_file_sequences(memory)
                 yield from create_head_batches(sequences, INDIRECT_HEAD_LENGTH)
                 continue
+            if is_reachable and near_objects:
+                yield from create_batches(iterate_similar_runs(memory, near_objects, *result))
             for objects in (
                 itertools.islice(iterate_reachable_groups(memory), NEAR_GROUP_COUNT)
                 if is_reachable
@@ -106,7 +110,11 @@ class Search:
         if is_retained and self.retained_batches[0]:
             self.retained_batches = [Batch(), self.retained_batches[0]]
         read_heads = self._retain_heads if is_retained else create_head_batches
-        for memory in memories[-1:] * is_retained:
+        # Reading them may wait for fetches, and a loop that restarts needs them only if it did before.
+        last = next((result.sequence for result in reversed(self._recent.values())), None)
+        self._pass_count += 1
+        has_files = not last or bool(last.column or last.table) or self._pass_count > MIN_FILE_PASS_COUNT
+        for memory in memories[-1:] * (is_retained and has_files):
             yield from read_heads(self._list_selections(memory), INDIRECT_HEAD_LENGTH)
         for memory in memories:
             containers: list[Sequence] = []
@@ -121,7 +129,7 @@ class Search:
                 del containers[MAX_CONTAINER_COUNT:]
                 yield from read_heads(found, HEAD_LENGTH)
                 yield None
-            columns = self.list_file_sequences(memory) if memory is memories[-1] else []
+            columns = self.list_file_sequences(memory) if memory is memories[-1] and has_files else []
             pairs = pair_containers(containers, columns)
             if uses_stacks:
                 self.reachable_sequences = [*containers, *pairs, *columns]

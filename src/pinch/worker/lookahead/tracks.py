@@ -177,7 +177,9 @@ class Track:
         )
         if previous is not None and previous.columns[0].axis_map is column.axis_map:
             cursor.model_columns = previous.columns[1:]
-            cursor.is_repeated = previous.is_finished and column.sequence.bounds != UNBOUNDED
+            # A cache may hide the last steps of a loop.
+            is_complete = 2 * previous.remaining_count <= len(previous.columns[0].sequence.bounds)
+            cursor.is_repeated = is_complete and column.sequence.bounds != UNBOUNDED
         cursor.start_following()
         if cursor.is_ordered:
             add_siblings(cursor, previous.file_keys if previous else None)
