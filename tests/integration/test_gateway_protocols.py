@@ -8,7 +8,7 @@ import ssl
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 import botocore.config
 import botocore.exceptions
@@ -158,6 +158,19 @@ def test_fsspec_lists_a_name_that_resembles_a_url(cluster):
     with serve_version(cluster, cluster.publish_files({"http.log": b"1"}).label) as (_, endpoint):
         file_system = fsspec.filesystem("http")
         assert [file_system.cat_file(url) for url in file_system.find(endpoint["http"])] == [b"1"]
+
+
+def test_fsspec_lists_names_unchanged_unless_a_url_must_encode_them(cluster):
+    """Zarr and xarray take a link's text for the name of an array, without decoding it."""
+    plain_names = ["LFP band", "µV", "日本語", "a+b", "condition=a", "probe(1),left@2"]
+    encoded_names = [UNUSUAL_NAME, " leading", "trailing ", "12:00", "it's", '"a"', "[1]*", "a\\b", "a\xa0b"]
+    files = {name: name.encode() for name in plain_names + encoded_names}
+    with serve_version(cluster, cluster.publish_files(files).label) as (_, endpoint):
+        file_system = fsspec.filesystem("http")
+        contents = file_system.cat(file_system.ls(endpoint["http"], detail=False))
+    listed_files = {url.rpartition("/")[2]: data for url, data in contents.items()}
+    assert {unquote(name): data for name, data in listed_files.items()} == files
+    assert listed_files.keys() & files.keys() == set(plain_names)
 
 
 def test_only_the_named_origin_gets_cors_headers(endpoint):

@@ -5,6 +5,7 @@ import contextlib
 import hmac
 import html
 import os
+import re
 import resource
 import socket
 import ssl
@@ -34,6 +35,7 @@ KEEPALIVE_SECONDS = 7 * 86400  # The close of an idle connection can cross a req
 # A client may ask for a whole file only to learn its size, as remfile does.
 MAX_OPEN_ENDED_HINT_BYTES = 16 << 20
 METHODS = ("GET", "HEAD", "OPTIONS")
+LINK_SYNTAX = "%?#:;\\\"'&<>*[]"  # These have a meaning in a URL, in HTML, or in fsspec's patterns.
 
 
 class Gateway:
@@ -168,11 +170,10 @@ class Gateway:
     def _create_index(self, directory: File) -> bytes:
         """fsspec and rclone list a directory through the links of this page."""
         links = (
-            f'<a href="{quote(name)}">{html.escape(name.decode(errors="replace"))}</a><br>\n'
+            f'<a href="{encode_link(name)}">{html.escape(name.decode(errors="replace"))}</a><br>\n'
             for name, _ in iterate_children(self._reader.manifest, directory)
         )
-        # fsspec would take a name that starts with "http" for another site's URL, and omit it.
-        return "".join(["<!DOCTYPE html>\n", *links]).replace('href="http', 'href="%68ttp').encode()
+        return "".join(["<!DOCTYPE html>\n", *links]).encode()
 
     async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
         request, size = exchange.request, file.entry.size
@@ -198,6 +199,18 @@ class Gateway:
             return await exchange.send_response(response)
         needs_all = not is_open_ended or len(offsets) <= MAX_OPEN_ENDED_HINT_BYTES
         await exchange.send_file(response, file, offsets, needs_all)
+
+
+def encode_link(name: bytes) -> str:
+    """Encode as little of `name` as possible: fsspec, and so Zarr, takes the link for the name."""
+    link = "".join(
+        character
+        if character.isprintable() and character not in LINK_SYNTAX
+        else quote(os.fsencode(character))
+        for character in os.fsdecode(name)
+    )
+    link = re.sub("^ | (?=/?$)", "%20", link)  # Browsers strip these spaces.
+    return re.sub("^http", "%68ttp", link)  # fsspec would take it for another site's URL, and omit it.
 
 
 async def send_error(exchange: Exchange, error: RequestError) -> None:
