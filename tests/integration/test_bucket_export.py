@@ -134,6 +134,34 @@ def test_url_is_not_taken_for_an_existing_directory(cluster, prefix, tmp_path):
     assert prefix.read_objects() == {"a": b"1"}
 
 
+@pytest.mark.parametrize(
+    ("url", "problem"),
+    [("s3://{}/archive?versionId=1", "versionId"), ("s3://{}//archive", "slash"), ("s3://", "no bucket")],
+)
+def test_ambiguous_url_is_refused_before_any_change(cluster, prefix, url, problem):
+    label = cluster.publish_files({"file": b"new"}).label
+    prefix.write_objects({"file": b"old"})
+    valid_url, prefix.url = prefix.url, url.format(prefix.bucket)
+    result = prefix.run_pinch("export", label, "--delete", status=2)
+    assert problem in result.stderr
+    assert prefix.read_objects() == {"file": b"old"}
+    prefix.url = valid_url
+    prefix.run_pinch("export", label, "--delete")
+    assert prefix.read_objects() == {"file": b"new"}
+
+
+@pytest.mark.parametrize("marker_key", [MARKER, f"archive/{MARKER}", f"archive/sub-01/{MARKER}"])
+def test_part_of_an_unfinished_export_is_not_imported(cluster, prefix, marker_key):
+    prefix.write_objects({"sub-01/signal.zarr/0": b"chunk"})
+    prefix.call_s3("put_object", Key=marker_key, Body=b"unfinished")
+    prefix.url += "/sub-01/signal.zarr"
+    name = create_dataset_name()
+    assert "has not finished" in prefix.run_pinch("publish", name, status=2).stderr
+    prefix.call_s3("delete_object", Key=marker_key)
+    prefix.run_pinch("publish", name)
+    assert cluster.read_files(name) == {"0": b"chunk"}
+
+
 def test_invalid_key_is_refused_before_any_change(cluster, prefix):
     label = cluster.publish_files({"a": b"1", os.fsdecode(b"b\xff"): b"2"}).label
     assert "UTF-8" in prefix.run_pinch("export", label, status=1).stderr

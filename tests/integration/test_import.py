@@ -85,7 +85,9 @@ def test_requests_do_not_grow_with_the_number_of_directories(cluster, minio):
     listings = [request for request in requests if b"list-type=2" in request]
     assert len(listings) == 2 * 2 and not any(b"delimiter" in request for request in listings)
     reads = [request for request in requests if request.startswith(b"get ") and b"if-match" in request]
-    assert (len(reads), len(requests)) == (len(files), len(listings) + len(files))
+    marker_checks = [request for request in requests if b"/.pinch-export.partial " in request]
+    assert len(marker_checks) == 2  # One for each scan and each directory above the URL.
+    assert (len(reads), len(requests)) == (len(files), len(listings) + len(marker_checks) + len(files))
 
 
 def test_keys_are_imported_whatever_their_order_in_the_listing(cluster, minio, tmp_path):

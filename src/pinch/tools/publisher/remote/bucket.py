@@ -22,6 +22,13 @@ class Bucket(S3Files):
         return SourceError(f"cannot access {os.fsdecode(os.path.join(self.root, path))}: {problem}")
 
     def list_objects(self) -> dict[bytes, SourceFile]:
+        _, bucket, key, version_id = self._call(b"", lambda: self._location)
+        if not bucket:
+            raise self.create_error(b"", "the URL names no bucket: write s3://BUCKET/PREFIX")
+        if version_id:
+            raise self.create_error(b"", "a prefix has no versionId: remove it from the URL")
+        if key.startswith("/"):  # MinIO lists nothing below such a prefix, but writes without the slash.
+            raise self.create_error(b"", "the prefix starts with a slash: write s3://BUCKET/PREFIX")
         return {file.path: file for file in self.iterate_objects()}
 
     def is_valid_path(self, path: bytes) -> bool:

@@ -10,6 +10,7 @@ from fsspec.asyn import sync
 from fsspec.core import url_to_fs
 
 from pinch.model.digest import CHUNK_BYTES
+from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME, describe_partial_file
 from pinch.tools.publisher.remote.files import ListedPath, RemoteFiles, create_remote_file
 from pinch.tools.publisher.remote.timeouts import create_timeout_options
 from pinch.tools.publisher.source import Piece, SourceError, SourceFile, create_directory
@@ -45,6 +46,22 @@ class S3Files(RemoteFiles):
             problem = "it is both an object and a directory: end the URL with a slash for the directory"
             raise self.create_error(b"", problem)
         return b""
+
+    def check_ancestors(self) -> None:
+        """Raise SourceError if the URL is a part of an unfinished export, whose marker is at its root."""
+        file_system, bucket, key, _ = self._call(b"", lambda: self._location)
+        names = key.split("/") if key else []
+        for depth in range(len(names)):
+            marker_key = "/".join([*names[:depth], os.fsdecode(EXPORT_MARKER_NAME)])
+            options = {"Bucket": bucket, "Key": marker_key, **file_system.req_kw}
+            try:
+                self._call(b"", partial(file_system.call_s3, "head_object", **options))
+            except SourceError:  # It is absent, or these credentials cannot read above the URL.
+                continue
+            problem = describe_partial_file(EXPORT_MARKER_NAME)
+            raise self.create_error(
+                b"", f"it is a part of s3://{'/'.join([bucket, *names[:depth]])}: {problem}"
+            )
 
     def has_path(self, path: bytes) -> bool:
         return super().has_path(path) or (not self.file_name and self._has_children(path))

@@ -89,6 +89,8 @@ class RemoteSource(PublishSource):
 
     def scan_files(self) -> Iterator[SourceFile]:
         self.path_filter.begin_scan()
+        if isinstance(self._files, S3Files):
+            self._files.check_ancestors()
         yield create_directory(b"")
         listing = (
             map(ListedPath, self._listed_paths)
