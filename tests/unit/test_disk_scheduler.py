@@ -99,6 +99,13 @@ async def test_disk_with_a_high_latency_and_many_channels_stays_concurrent():
     assert len(disk.calls) == queue_depth.MAX_LIMIT
 
 
+async def test_fast_demand_read_does_not_limit_prefetch():
+    disk = SimulatedDisk(disk_scheduler.SLOW_READ_SECONDS / 2)
+    disk.scheduler.submit_read(lambda: None, "a", False)
+    await disk.run_calls(1)
+    assert not disk.scheduler.is_throttled("a", True)
+
+
 async def test_slow_demand_read_limits_prefetch_until_the_contention_ends():
     disk, order = SimulatedDisk(2 * disk_scheduler.SLOW_READ_SECONDS), []
     scheduler = disk.scheduler
