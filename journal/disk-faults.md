@@ -86,3 +86,24 @@ needs 5.5 hours at 1 GB/s. In one thread on tmpfs, the disk monitor adds about 2
 ## Left out
 
 Repair does not copy from a failed disk, even a readable one. If that disk has a chunk's last copy, readers get it, and the status waits for the node.
+
+## Detection times
+
+Every node watches its own disk operations. Every 5 s, it also writes, syncs and reads one block, and a storage node reads a
+block of a random chunk.
+
+| The disk has failed when | Noticed within |
+|---|---|
+| A write, sync or listing returns an error other than a lack of space | 5 s |
+| Three chunk files are unreadable within 10 minutes. Fewer are repaired as damaged chunks | 15 s, if all are unreadable |
+| The data directory is unmounted, moved or replaced | 5 s, and before the node says that a chunk is absent or stored |
+| An operation has waited for 15 s while no other waiting one completed | 20 s. For a write, 50 s if the device is writing other data |
+| An operation has waited for 120 s on a busy disk | 125 s |
+
+A storage node is then `dead` at once, and its chunks are copied from their other replicas. It still serves what it can read,
+and copies from the failed disk any chunk that the audit finds lost.
+A metadata replica is `failed`, and stops its etcd member. `pinch cluster status` names the cause, and `PinchDiskFailed` fires.
+
+The node closes its files, so that the disk can be unmounted and repaired. Once the probes and the operations that failed have
+worked for 5 s, it rejoins as after a restart. If the disk fails again within a minute, the node stays out for 15 s, then 45 s,
+and so on up to 10 minutes. It does not adopt an empty directory, which may be a bare mount point: restart it to use a new disk.
