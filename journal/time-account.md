@@ -155,3 +155,48 @@ Ranges over three passes of `--short --seed 73` on a 32-vCPU machine over emulat
 - **The agent is the largest part of the added CPU time** in every suite. Prediction has been tuned on `unseen` since its first figure of 2.79.
 
 [small-transfers.md](small-transfers.md) has the later account of `real`: at full size, and for each read and transfer.
+
+## The account at 6c57619
+
+Ranges over three passes of `--short --seed 107`, in alternation with c8d7889, on a 32-vCPU machine over emulated `wan`, with the three suites at once on a third of the cores each.
+The vCPUs waited 2, 1 and 161 s for the host in the passes of c8d7889, and 4, 14 and 2 s in those of 6c57619. Both commits ran under the harness of 6c57619.
+
+**`isolation_distances` exceeded the 90 s timeout in all three passes of c8d7889 and in two of 6c57619.** It counts with its elapsed time, so those passes' figures for `workflows` are lower bounds. No other run failed.
+
+| | `day` at c8d7889 | `day` | `workflows` at c8d7889 | `workflows` | `real` at c8d7889 | `real` |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Total slowdown, by pass** | 1.62, 1.63, 1.57 | **1.47, 1.51, 1.53** | over 3.98, 3.85, 3.85 | **over 3.54, over 3.53, 2.89** | 2.11, 2.21, 2.15 | **1.87, 1.86, 1.88** |
+| Without the worst run | 1.55 to 1.61 | 1.45 to 1.51 | 1.98 to 2.12 | 1.67 to 1.72 | 1.67 to 1.80 | 1.60 to 1.68 |
+| Median run | 1.62 to 1.74 | 1.51 to 1.58 | 2.02 to 2.11 | 1.59 to 1.67 | 1.73 to 1.82 | 1.66 to 1.75 |
+| Local s | 40.1 to 42.7 | 40.9 to 43.8 | 45.0 to 46.0 | 46.0 to 46.9 | 34.3 to 36.2 | 33.7 to 36.4 |
+| Launch s | 5.1 to 5.4 | 5.2 to 5.5 | 4.0 to 4.2 | 4.2 | 1.9 to 2.1 | 1.9 to 2.1 |
+| Exit s | 1.2 to 1.3 | 1.4 to 1.5 | 1.0 | 1.3 to 1.6 | 0.5 to 0.6 | 0.7 |
+| Stall s: unpredicted | 3.7 to 4.0 | 3.1 to 3.3 | 24.1 to 26.0 | 23.1 to 25.6 | 9.0 to 12.1 | 2.2 to 2.8 |
+| Stall s: predicted, but not requested | 1.4 to 1.9 | 0.7 | 28.7 to 31.9 | 8.4 to 21.5 | 3.0 to 3.7 | 2.4 to 3.3 |
+| Stall s: requested, but late | 3.9 to 4.2 | 3.1 to 3.2 | 44.7 to 49.0 | 30.3 to 43.7 | 18.6 to 19.7 | 8.9 to 9.9 |
+| Stall s: disk tier | 0.0 to 0.1 | 0.1 | 5.8 to 7.1 | 3.8 to 6.5 | 0.6 to 1.3 | 0.9 to 1.4 |
+| Stall s: manifest pages | 0.4 to 0.5 | 0.0 | 0.1 | 0.0 | 0.0 | 0.0 |
+| Residual s | 6.6 to 9.5 | 6.8 to 8.7 | 15.3 to 19.8 | 16.9 to 19.1 | 3.6 to 4.9 | 10.2 to 12.9 |
+| **Added CPU s** | 47 to 57 | 43 to 47 | 170 to 172 | 136 to 150 | 98 to 108 | 86 to 94 |
+| Of it: agent | 23 to 30 | 22 to 24 | 95 to 97 | 77 to 91 | 54 to 57 | 43 to 46 |
+| Fetch processes | 0 | 0 | 0 | 0 | 0 | 5 to 7 |
+| Prediction | 9 to 10 | 7 | 44 to 46 | 30 to 33 | 16 to 17 | 10 to 11 |
+| Mount | 8 to 9 | 7 to 8 | 19 to 21 | 15 to 16 | 15 to 20 | 14 to 16 |
+| GB fetched | 3.2 to 3.3 | 2.9 to 3.0 | 13.7 to 14.1 | 9.3 to 13.1 | 9.0 to 9.4 | 8.2 to 8.3 |
+
+The worst runs:
+
+| Run | Slowdown at c8d7889 | At 6c57619 | Its account at 6c57619, in seconds |
+| --- | --- | --- | --- |
+| `spike_waveforms.parameter` | 2.44, 2.08, 1.87 | 2.28, 2.34, 2.20 | Stall 0.6 to 0.8, residual 0.3 to 0.4 |
+| `isolation_distances` | 3 timeouts | 2 timeouts, 20.6 | In the pass that ended: unpredicted 17.8, unrequested 5.2, late 25.6, disk 2.9, residual 7.0. It fetched 4.4 GB, and over 8 in the others |
+| `correlation_image_windows` | 2.81, 3.65, 3.96 | 2.19, 2.99, 2.70 | In the last two passes: stall 1.7 to 1.9, residual 0.8 |
+| `mosaic_tile_stitching` | 2.74, 2.74, 2.62 | 2.62, 2.40, 2.42 | In the first two passes: stall 0.4 to 0.5, residual 0.8 to 0.9 |
+| `unit_waveforms` | 5.71, 6.15, 4.95 | 3.40, 3.85, 3.47 | Unrequested 1.4 to 2.4, late 3.1 to 3.8, residual 4.3 to 4.7 |
+| `population_svd` | 2.00, 2.55, 2.78 | 2.33, 1.95, 2.18 | Late 1.2 to 1.8, residual 0.5 to 1.3 |
+| `whiten_probe` | 1.81, 1.75, 1.71 | **2.15, 2.02, 1.94** | Late 1.6 to 2.7, disk 0.3 to 0.8 |
+
+- **`whiten_probe` is slower in every pass,** and so is the exit in every suite, by about 10 to 20 ms a run. Neither cause was examined.
+- **Most of `real`'s gain is `unit_waveforms`.** The suite's stall has halved, but its residual has grown by about 7 s.
+- **The day's mix waits for 7 s,** and launch, exit and the residual add twice that.
+- **`workflows` is no longer held out.** Its first figure was over 3.7, and 1.91 without `isolation_distances`. That run is still far from any target.
