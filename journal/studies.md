@@ -59,6 +59,19 @@ The file is opened for each record, since an analysis may close a descriptor and
 
 A listing depends on its entries' content as well as their attributes: after READDIRPLUS, the kernel opens a listed file without a lookup. Directories' times are not compared, or each new subject would make every task stale.
 
+## Processes without the run's variables
+
+A child under `env -i` starts an agent of its own, so `--stale-on` omitted its task. Such a reader now finds the log among the descriptors of the supervisors above it, and appends the
+version that it opens. The task is stale on every other version of that dataset, also if the dataset is none of its inputs. These were rejected without a prototype:
+
+| Option | Defect |
+|---|---|
+| The child joins the run | `env -u PINCH_AGENT` is the documented way to leave a run, and the two look alike |
+| A message to the run's agent | An abstract socket is unreachable from another network namespace, and every run would pay for it |
+| Marking the log incomplete | That says nothing about a dataset that only the child opens |
+
+A process that cannot see the supervisor, as in another PID namespace, and lacks the variables too is still unrecorded. `pinch provenance` does not name such a version.
+
 ## Time
 
 `python -m benchmarks.cluster.study DIRECTORY`: 3 replicas and 16 storage nodes on one ext4 disk, behind the emulated `wan` link (20 ms). Other work kept the load average at 55 to 100 on 32 cores.

@@ -11,6 +11,7 @@ from tests.support.studies import Study
 from tests.support.trees import create_random_bytes, write_tree
 
 PINCH = shlex.join(PINCH_COMMAND)
+CLEARED_ENVIRONMENT = "env -i PINCH_CONFIG=$PINCH_CONFIG HOME=$TMPDIR PATH=$PATH"
 FILES = {
     "same/large": create_random_bytes(5000, 1),
     "same/small": b"same",
@@ -25,6 +26,12 @@ FILES = {
 
 def run_python(code):
     return shlex.join([sys.executable, "-c", f"import pinch, pickle; d = pinch.open(); {code}"])
+
+
+def create_separate_read(reference):
+    """Return a command that reads through a handle, with none of the run's variables."""
+    code = "import pinch, sys; pinch.open(sys.argv[1]).open('edited/small').read()"
+    return f"{CLEARED_ENVIRONMENT} {shlex.join([sys.executable, '-c', code])} {reference}"
 
 
 STALE_SCRIPTS = {
@@ -45,6 +52,11 @@ STALE_SCRIPTS = {
     "handle-link": run_python("d.open('same-link').read()"),
     "url": run_python("import fsspec; fsspec.filesystem('pinch').glob(d.get_url('grown/*'))"),
     "cat": f"{PINCH} cat $PINCH_VERSION/edited/small",
+    "cleared-handle": create_separate_read("$PINCH_VERSION"),
+    "cleared-cat": f"{CLEARED_ENVIRONMENT} {PINCH} cat $PINCH_VERSION/edited/small",
+    "cleared-export": f"{CLEARED_ENVIRONMENT} {PINCH} export $PINCH_VERSION/edited copy",
+    "cleared-run": f"{CLEARED_ENVIRONMENT} {PINCH} run $PINCH_VERSION -- cat {{data}}/edited/small",
+    "cleared-daemon": f"setsid --wait {create_separate_read('$PINCH_VERSION')}",
     # These read no changed path, but Pinch cannot know that.
     "pickle": run_python("pickle.dumps(d)"),
     "export": f"{PINCH} export $PINCH_VERSION/same copy",
@@ -133,6 +145,18 @@ def test_every_input_of_a_task_is_recorded(study, source, cluster):
     assert study.list_tasks("--stale-on", publish_correction(study, source).label) == ["opened", "with"]
     unused = cluster.publish_files({"file": b""})
     assert "as an input" in study.call_command("tasks", "--stale-on", unused.label, status=2).stderr
+
+
+def test_dataset_that_only_a_process_without_the_variables_reads_is_recorded(study, source, cluster):
+    other = cluster.publish_files({"edited/small": b"same"})
+    read = create_separate_read(study.version.label)
+    study.run_task("separate", read, version=other)
+    study.run_task("incomplete", f"{read}; {run_python('pickle.dumps(d)')}", version=other)
+    study.run_task("unrelated", "cat $D/edited/small", version=other)
+    corrected = publish_correction(study, source)
+    assert study.list_tasks("--stale-on", corrected.label) == ["incomplete", "separate"]
+    study.run_task("separate", create_separate_read(corrected.label), version=other)
+    assert study.list_tasks("--stale-on", corrected.label) == ["incomplete"]
 
 
 def test_mixed_inputs_are_committed_only_without_a_stale_task(study, source):
