@@ -27,6 +27,7 @@ from pinch.common.errors import PinchError
 from pinch.common.system.allocator import retain_large_buffers
 from pinch.common.system.resources import get_memory_limit
 from pinch.common.transport.client import MetadataClient, connect_cluster
+from pinch.common.transport.loop_exceptions import log_loop_exception
 from pinch.tools.iteration import chain_items, map_in_order
 
 BATCHES_PER_PROCESS = 2  # With fewer, starting a process takes longer than the work that it does.
@@ -125,6 +126,7 @@ def _initialize_process(pipe: Connection, config: ClientConfig, create_handler: 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_when_closed, daemon=True).start()
     runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
+    runner.get_loop().set_exception_handler(log_loop_exception)
     exit_stack = contextlib.AsyncExitStack()
     metadata = runner.run(exit_stack.enter_async_context(connect_cluster(config, KEEPALIVE_SECONDS)))
     _process_state = _ProcessState(runner, create_handler(metadata), exit_stack)

@@ -20,6 +20,7 @@ import uvloop
 from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.allocator import release_free_memory, retain_large_buffers
 from pinch.common.system.files import lock_directory, sync_path, write_private_file
+from pinch.common.transport.loop_exceptions import log_loop_exception
 from pinch.common.transport.tasks import clear_task_failures, repeat_forever
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.server.node.disk import PROBES_PER_TIMEOUT, DiskMonitor, ignore_full_disk, is_disk_full
@@ -82,14 +83,6 @@ class _Identity:
         with ignore_full_disk():
             claim_data_directory(self._settings, self._directory)
         self._has_file = self._has_file or path.exists()
-
-
-def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """uvloop reports a TLS connection that closes while it has a record to send as a fatal error."""
-    if "SSL protocol" in context["message"] and "the handler is closed" in str(context.get("exception")):
-        logger.debug("a TLS connection closed before its last record was sent")
-    else:
-        loop.default_exception_handler(context)
 
 
 async def _serve_until_signal(serve: Coroutine[Any, Any, None]) -> bool:

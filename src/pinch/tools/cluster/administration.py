@@ -12,6 +12,7 @@ from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.interruption import cancel_on_sigterm, defer_interrupts
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.client import MetadataClient, connect_cluster, decode_message
+from pinch.common.transport.loop_exceptions import log_loop_exception
 from pinch.common.transport.revocations import RevocationUpdate
 from pinch.common.transport.tasks import gather_all
 from pinch.common.transport.timeouts import scale_timeout
@@ -39,6 +40,7 @@ def call_cluster(function: Callable[[MetadataClient], Awaitable[T]], config: Cli
     client_config = config or load_client_config()
 
     async def call_function() -> T:
+        asyncio.get_running_loop().set_exception_handler(log_loop_exception)
         try:
             with cancel_on_sigterm():
                 async with connect_cluster(client_config) as metadata:
