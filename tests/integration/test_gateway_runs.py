@@ -151,10 +151,8 @@ def test_lost_gateway_ends_the_run(cluster, version, tmp_path):
 
 
 @pytest.mark.parametrize("stopped_role", ["agent", "gateway"])
-@pytest.mark.parametrize(("next_range", "expected_status"), [("0-99", 0), ("100-199", 69)])
-def test_abandoned_request_must_be_repeated(
-    cluster, version, tmp_path, stopped_role, next_range, expected_status
-):
+@pytest.mark.parametrize("next_range", ["0-99", "100-199"])
+def test_abandoned_request_fails_the_run(cluster, version, tmp_path, stopped_role, next_range):
     code = f"""
         connection = send_request("0-99")
         connection.sock.settimeout(3)
@@ -169,8 +167,29 @@ def test_abandoned_request_must_be_repeated(
     assert continue_client(analysis) == "TimeoutError\n"
     process.send_signal(signal.SIGCONT)
     assert continue_client(analysis) == "206 100\n"
-    outcome = analysis.finish(expected_status)
-    assert ("has abandoned" in outcome.stderr) == bool(expected_status)
+    assert "has abandoned" in analysis.finish(69).stderr
+
+
+@pytest.mark.parametrize(("read_bytes", "expected_status"), [(100, 0), (1 << 20, 69)])
+def test_client_that_leaves_a_body_must_have_unread_data(
+    cluster, version, tmp_path, read_bytes, expected_status
+):
+    code = f"""
+        print_result(send_request("0-{(1 << 20) - 1}"))
+        input()
+        connection = send_request("0-")
+        with connection.getresponse() as response:
+            print(len(response.read({read_bytes})), end=" ")
+        connection.close()
+        print("closed", flush=True)
+    """
+    analysis, agent, _ = start_client(cluster, version, code, tmp_path)
+    assert continue_client(analysis) == f"206 {1 << 20}\n"
+    agent.send_signal(signal.SIGSTOP)
+    line = continue_client(analysis)
+    agent.send_signal(signal.SIGCONT)
+    assert line == f"{read_bytes} closed\n"
+    analysis.finish(expected_status)
 
 
 def test_request_that_is_abandoned_just_before_the_exit_fails_the_run(cluster, version):

@@ -20,7 +20,7 @@ from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.client.reader import AgentClient
 from pinch.worker.gateway.endpoint import LOOPBACK_HOST, Endpoint, create_endpoint
-from pinch.worker.gateway.exchange import check_current_wait
+from pinch.worker.gateway.exchange import check_current_client
 from pinch.worker.gateway.standalone import StandaloneGateway
 from pinch.worker.ipc.channel import finish_agent
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
@@ -83,7 +83,7 @@ def command(
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)
-        reader = CountingReader(AgentClient(address, check_current_wait), reference)
+        reader = CountingReader(AgentClient(address, check_current_client), reference)
         print_resolution(reference, reader.label)
         recovery = AgentRecovery(reader, settings, agent)
         stack.pop_all()  # `recovery` stops each agent.

@@ -42,6 +42,11 @@ def evaluate_preconditions(request: BaseRequest, validators: Validators) -> HTTP
     return HTTPStatus.OK
 
 
+def has_closed_range(request: BaseRequest) -> bool:
+    """Without one, a client may need only the headers or a prefix."""
+    return not request.headers.get("Range", "-").endswith("-")
+
+
 def select_range(request: BaseRequest, validators: Validators, size: int) -> range | None:
     """Return None for the whole file, and an empty range if the Range header is invalid or unsatisfiable.
 

@@ -7,7 +7,7 @@ import struct
 from typing import NamedTuple
 
 TCP_ESTABLISHED = 1
-TCP_INFO = struct.Struct("B51xI")  # tcpi_state and tcpi_last_data_recv.
+TCP_INFO = struct.Struct("B119xQQ")  # tcpi_state, tcpi_bytes_acked and tcpi_bytes_received.
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, ALL_BITS = 4, 20, 1, 0xFFFFFFFF
 DIAG_REQUEST = struct.Struct("=IHH8xBB2xI2s2s16s16s4xII")  # nlmsghdr and inet_diag_req_v2.
 DIAG_REPLY = struct.Struct("=4xH74xII")  # nlmsg_type, idiag_uid and idiag_inode.
@@ -15,16 +15,18 @@ DIAG_REPLY = struct.Struct("=4xH74xII")  # nlmsg_type, idiag_uid and idiag_inode
 
 class ConnectionState(NamedTuple):
     is_open: bool
-    idle_seconds: float  # Since the client's last data arrived. Infinite if the connection is gone.
+    acknowledged_bytes: int
+    received_bytes: int  # A FIN counts as 1, and an RST as 0.
 
 
 def get_connection_state(transport: asyncio.Transport | None) -> ConnectionState:
     """The kernel has the client's FIN before the event loop has."""
-    if transport and not transport.is_closing():
-        data = transport.get_extra_info("socket").getsockopt(socket.SOL_TCP, socket.TCP_INFO, TCP_INFO.size)
-        state, idle_milliseconds = TCP_INFO.unpack(data)
-        return ConnectionState(state == TCP_ESTABLISHED, idle_milliseconds / 1000)
-    return ConnectionState(False, float("inf"))
+    with contextlib.suppress(OSError, ValueError):  # The socket is closed.
+        if connection := transport and transport.get_extra_info("socket"):
+            data = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, TCP_INFO.size)
+            state, acknowledged_bytes, received_bytes = TCP_INFO.unpack(data)
+            return ConnectionState(state == TCP_ESTABLISHED, acknowledged_bytes, received_bytes)
+    return ConnectionState(False, 0, 0)
 
 
 def reset_connection(transport: asyncio.Transport | None) -> None:

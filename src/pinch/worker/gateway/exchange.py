@@ -1,11 +1,10 @@
-"""One request and its response: the waits for data, and whether the client has outlasted them."""
+"""One request and its response: the waits for data, and whether the client has left during one."""
 
 import asyncio
 import contextlib
 import contextvars
 import os
 import threading
-import time
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
@@ -16,17 +15,21 @@ from pinch.common.errors import PinchError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import File, PageMissingError
 from pinch.worker.client.reader import AgentClient, VersionReader, may_wait_for_pages
+from pinch.worker.gateway.conditions import has_closed_range
 from pinch.worker.gateway.connections import get_connection_state
 
-STALL_SECONDS = 1  # A client that leaves during a shorter wait has cancelled its request, not timed out.
-PIECE_BYTES = 1 << 20
-# Each response holds up to two pieces in memory, so many concurrent ones use smaller pieces.
+PIECE_BYTES = 1 << 20  # More than aiohttp buffers for a caller that needs only the headers.
+# Each response holds up to two pieces in memory, so many concurrent ones use smaller pieces after the first.
 SMALL_PIECE_BYTES, MAX_LARGE_PIECE_COUNT = 256 << 10, 16
 
 Result = TypeVar("Result")
 # It returns once the call that has failed on this client may be repeated, or raises.
 ReadFailureHandler = Callable[[AgentClient, PinchError], None]
 current_exchange: contextvars.ContextVar["Exchange"] = contextvars.ContextVar("current_exchange")
+
+
+class FileResponse(web.StreamResponse):
+    _send_headers_immediately = False  # They share one system call with the first piece.
 
 
 class Exchange:
@@ -38,12 +41,13 @@ class Exchange:
         self.request = request
         self.response: web.StreamResponse | None = None  # Set once its headers may have been sent.
         self.common_headers: dict[str, str] = {}
-        # The request may have waited in the kernel, while this process was stopped.
-        self.is_stalled = get_connection_state(request.transport).idle_seconds >= STALL_SECONDS
         self.awaited_data = "the manifest or the gateway"  # For a message.
         self._reader = reader
         self._handle_read_failure = handle_read_failure
-        self._waiting_since = time.monotonic()
+        self._transport = request.transport
+        self._initial_state = get_connection_state(self._transport)
+        self._first_write_bytes = 0  # Set once that write has returned.
+        self._has_all_data = False
         current_exchange.set(self)
 
     def __enter__(self) -> None:
@@ -52,14 +56,22 @@ class Exchange:
     def __exit__(self, *exception: object) -> None:
         Exchange.active_count -= 1
 
-    def is_connected(self) -> bool:
-        return get_connection_state(self.request.transport).is_open
+    def is_abandoned(self) -> bool:
+        """Return whether the client may have timed out. Call it as the connection ends.
 
-    def check_wait(self) -> None:
-        """Raise ConnectionResetError if the request is stalled and has no client. Any thread may call it."""
-        self.is_stalled |= time.monotonic() - self._waiting_since >= STALL_SECONDS
-        if self.is_stalled and self.request.transport is None:
-            raise ConnectionResetError
+        A client that closes its socket with unread data sends RST, so it was not waiting. Otherwise it sends
+        FIN, which acknowledges exactly the bytes that it has read.
+        """
+        if self.response is None:
+            return True
+        state, written_bytes = get_connection_state(self._transport), self.request.writer.output_size
+        needs_all = self.request.method != "GET" or has_closed_range(self.request)
+        if state.received_bytes == self._initial_state.received_bytes:  # There is no FIN.
+            return needs_all and not state.is_open
+        read_bytes = state.acknowledged_bytes - self._initial_state.acknowledged_bytes
+        if 0 < read_bytes < (self._first_write_bytes or written_bytes):  # Its FIN has crossed that write.
+            return needs_all
+        return read_bytes < written_bytes or not self._has_all_data
 
     async def query_manifest(self, function: Callable[[], Result]) -> Result:
         """Call `function` on the event loop, and again in a thread if it needs a page from the agent."""
@@ -83,12 +95,11 @@ class Exchange:
         return await asyncio.to_thread(call_until_success)
 
     async def send_response(self, response: web.StreamResponse) -> None:
-        await self._write_data(response, b"")
+        await self._prepare_response(response)
+        self._has_all_data = True
         await response.write_eof()
 
-    async def send_file(
-        self, response: web.StreamResponse, file: File, offsets: range, may_hint: bool
-    ) -> None:
+    async def send_file(self, response: FileResponse, file: File, offsets: range, may_hint: bool) -> None:
         """With `may_hint`, the first miss announces the rest of `offsets` to the agent.
 
         The first piece precedes the headers, so that its failure can have a status.
@@ -96,7 +107,8 @@ class Exchange:
         stream = threading.get_native_id()  # A client spreads one sequence of reads over its connections.
         offset = offsets.start
         while offset < offsets.stop:
-            piece_bytes = PIECE_BYTES if self.active_count <= MAX_LARGE_PIECE_COUNT else SMALL_PIECE_BYTES
+            is_small = self.response is not None and self.active_count > MAX_LARGE_PIECE_COUNT
+            piece_bytes = SMALL_PIECE_BYTES if is_small else PIECE_BYTES
             length = min(piece_bytes, CHUNK_BYTES - offset % CHUNK_BYTES, offsets.stop - offset)
             data = None
             with contextlib.suppress(PinchError):  # The read in a thread handles it.
@@ -107,24 +119,23 @@ class Exchange:
             if data is None:
                 self.awaited_data = f"chunk {offset // CHUNK_BYTES} of {os.fsdecode(file.path)}"
                 data = await self.call_in_thread(partial(self._reader.read, file, offset, length, stream))
-            await self._write_data(response, data)
+            await self._prepare_response(response)
             offset += length
-        await (response.write_eof() if offsets else self.send_response(response))
+            self._has_all_data = offset == offsets.stop
+            await response.write(data)
+            self._first_write_bytes = self._first_write_bytes or self.request.writer.output_size
+        await self.send_response(response)
 
-    async def _write_data(self, response: web.StreamResponse, data: bytes) -> None:
-        self.check_wait()
-        if self.is_stalled and not self.is_connected():
-            raise ConnectionResetError
+    async def _prepare_response(self, response: web.StreamResponse) -> None:
         if self.response is None:
+            if not get_connection_state(self._transport).is_open:
+                raise ConnectionResetError
             self.response = response
             response.headers.update(self.common_headers)
             await response.prepare(self.request)
-        if data:
-            await response.write(data)
-        self._waiting_since = time.monotonic()
 
 
-def check_current_wait() -> None:
-    """The `on_wait` of a gateway's AgentClient."""
-    if exchange := current_exchange.get(None):
-        exchange.check_wait()
+def check_current_client() -> None:
+    """The `on_wait` of a gateway's AgentClient. Raise ConnectionResetError if the request has no client."""
+    if (exchange := current_exchange.get(None)) and exchange.request.transport is None:
+        raise ConnectionResetError

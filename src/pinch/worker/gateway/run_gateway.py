@@ -7,20 +7,20 @@ import gc
 import os
 import select
 import socket
-from collections.abc import Iterator
 
 import uvloop
+from aiohttp import web
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway.connections import find_client_uid
 from pinch.worker.gateway.endpoint import Endpoint
-from pinch.worker.gateway.exchange import STALL_SECONDS, Exchange, check_current_wait
+from pinch.worker.gateway.exchange import Exchange, check_current_client
 from pinch.worker.gateway.server import Gateway
 
 HEARTBEAT_SECONDS = 0.5  # For the launcher's hang detector.
 CACHED_CONNECTION_COUNT = 64
-DRAIN_SECONDS = 0.001
+DRAIN_TIMEOUT_SECONDS = 2  # A process outside the run may keep connecting.
 DRAIN_ITERATION_COUNT = 8  # More than the event loop needs from an accept to the request's handler.
 
 
@@ -29,8 +29,8 @@ class RunGateway(Gateway):
         super().__init__(reader, endpoint)
         self._has_s3 = has_s3
         self._find_client_uid = functools.lru_cache(CACHED_CONNECTION_COUNT)(find_client_uid)
-        # The active ones, and those that were stalled and abandoned, by method, target and range.
-        self._unanswered: dict[tuple[str, str, str], list[Exchange]] = {}
+        self._latest_exchanges: dict[web.RequestHandler, Exchange] = {}  # Of each open connection.
+        self._last_attempts: dict[object, Exchange] = {}  # Of each call that is open or was abandoned.
 
     def _record_failure(self, error: PinchError) -> None:
         with contextlib.suppress(PinchError):  # The run has failed or ended already, or has lost its agent.
@@ -48,25 +48,22 @@ class RunGateway(Gateway):
             )
             self._record_failure(UnavailableError(message))
         super()._check_client(exchange, has_secret and is_owner, bucket)
+        self._track_exchange(exchange)
 
-    @contextlib.contextmanager
-    def _track_exchange(self, exchange: Exchange) -> Iterator[None]:
-        """A request repeats one earlier request that is identical and whose client has left."""
-        request = exchange.request
-        key = request.method, request.raw_path, request.headers.get("Range", "")
-        exchanges = self._unanswered.setdefault(key, [])
-        if earlier := next((item for item in exchanges if not item.is_connected()), None):
-            exchanges.remove(earlier)
-            exchange.is_stalled |= earlier.is_stalled
-        exchanges.append(exchange)
-        try:
-            yield
-            exchange.is_stalled = False
-        finally:
-            if not exchange.is_stalled and exchange in exchanges:
-                exchanges.remove(exchange)
-                if not exchanges:
-                    del self._unanswered[key]
+    def _track_exchange(self, exchange: Exchange) -> None:
+        """A connection's next request shows that its client has read the previous response."""
+        if previous := self._latest_exchanges.get(exchange.request.protocol):
+            self._forget_attempt(previous)
+        self._latest_exchanges[exchange.request.protocol] = exchange
+        self._last_attempts[get_call_key(exchange)] = exchange
+
+    def _end_connection(self, connection: web.RequestHandler) -> None:
+        if (exchange := self._latest_exchanges.pop(connection, None)) and not exchange.is_abandoned():
+            self._forget_attempt(exchange)
+
+    def _forget_attempt(self, exchange: Exchange) -> None:
+        if self._last_attempts.get(key := get_call_key(exchange)) is exchange:
+            del self._last_attempts[key]
 
     async def serve_until_end(self, listener: socket.socket, owner_descriptor: int) -> None:
         """Serve until the launcher closes its end of `owner_descriptor`, after the run's last process."""
@@ -78,24 +75,30 @@ class RunGateway(Gateway):
                     await asyncio.wait_for(is_ended.wait(), HEARTBEAT_SECONDS)
             poller = select.poll()
             poller.register(listener, select.POLLIN)
-            deadline = loop.time() + 2 * STALL_SECONDS
-            while True:  # A request that has no client ends once it has its data, or is stalled.
+            has_pending_connection, deadline = True, loop.time() + DRAIN_TIMEOUT_SECONDS
+            while has_pending_connection and loop.time() < deadline:
+                has_pending_connection = bool(poller.poll(0))
                 for _ in range(DRAIN_ITERATION_COUNT):
                     await asyncio.sleep(0)
-                if not (Exchange.active_count or poller.poll(0)) or loop.time() > deadline:
-                    break
-                await asyncio.sleep(DRAIN_SECONDS)
+            for connection in list(self._latest_exchanges):
+                self._end_connection(connection)
             self._report_abandoned_request()
 
     def _report_abandoned_request(self) -> None:
-        if exchange := next((items[0] for items in self._unanswered.values()), None):
+        if exchange := next(iter(self._last_attempts.values()), None):
             path = exchange.request.path.replace(f"/{self._endpoint.secret}/", "/")
             message = (
                 f"a client has abandoned `{exchange.request.method} {path}` while that waited for "
-                f"{exchange.awaited_data} in {self._endpoint.label}, and has not repeated it. It may have "
-                "taken the data for absent: raise its timeout"
+                f"{exchange.awaited_data} in {self._endpoint.label}. It may have taken the data for absent: "
+                "raise its timeout. If it cancels requests by design, use {data}, or check the output and "
+                "accept it with `pinch output adopt`"
             )
             self._record_failure(UnavailableError(message))
+
+
+def get_call_key(exchange: Exchange) -> object:
+    """AWS's SDKs send one ID with all attempts of a call. No other retry differs from a separate read."""
+    return exchange.request.headers.get("amz-sdk-invocation-id") or exchange
 
 
 def serve_run(
@@ -104,7 +107,7 @@ def serve_run(
     gc.freeze()
     gc.enable()
     try:
-        reader = VersionReader(AgentClient(agent_address, check_current_wait), endpoint.label)
+        reader = VersionReader(AgentClient(agent_address, check_current_client), endpoint.label)
     except PinchError:
         os._exit(os.EX_UNAVAILABLE)
     gateway = RunGateway(reader, endpoint, has_s3)

@@ -10,7 +10,7 @@ import resource
 import socket
 import ssl
 import sys
-from collections.abc import AsyncIterator, Collection, Iterator
+from collections.abc import AsyncIterator, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
@@ -23,10 +23,15 @@ from pinch.common.system.notices import print_notice
 from pinch.model.manifest import MAX_PATH_BYTES, File
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway import s3
-from pinch.worker.gateway.conditions import create_validators, evaluate_preconditions, select_range
+from pinch.worker.gateway.conditions import (
+    create_validators,
+    evaluate_preconditions,
+    has_closed_range,
+    select_range,
+)
 from pinch.worker.gateway.connections import reset_connection
 from pinch.worker.gateway.endpoint import REGION, Endpoint
-from pinch.worker.gateway.exchange import Exchange
+from pinch.worker.gateway.exchange import Exchange, FileResponse
 from pinch.worker.gateway.listing import find_target, iterate_children
 from pinch.worker.gateway.s3 import RequestError
 
@@ -36,6 +41,14 @@ KEEPALIVE_SECONDS = 7 * 86400  # The close of an idle connection can cross a req
 MAX_OPEN_ENDED_HINT_BYTES = 16 << 20
 METHODS = ("GET", "HEAD", "OPTIONS")
 LINK_SYNTAX = "%?#:;\\\"'&<>*[]"  # These have a meaning in a URL, in HTML, or in fsspec's patterns.
+
+
+class Server(web.Server):
+    on_connection_lost: Callable[[web.RequestHandler], None]
+
+    def connection_lost(self, handler: web.RequestHandler, exc: BaseException | None = None) -> None:
+        self.on_connection_lost(handler)
+        super().connection_lost(handler, exc)
 
 
 class Gateway:
@@ -58,10 +71,8 @@ class Gateway:
         if not has_secret:
             raise RequestError(HTTPStatus.FORBIDDEN, "AccessDenied", "the request lacks the gateway's secret")
 
-    @contextlib.contextmanager
-    def _track_exchange(self, exchange: Exchange) -> Iterator[None]:
-        """A ConnectionError means that the client has abandoned the request."""
-        yield
+    def _end_connection(self, connection: web.RequestHandler) -> None:
+        """Called before the socket is closed."""
 
     @contextlib.asynccontextmanager
     async def serve_requests(
@@ -71,12 +82,13 @@ class Gateway:
         sys.setrecursionlimit(2 * MAX_PATH_BYTES)  # For a listing of the deepest tree.
         loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
-        server = web.Server(
+        server = Server(
             self._handle_request,
             access_log=None,
             keepalive_timeout=KEEPALIVE_SECONDS,
             max_line_size=12 * MAX_PATH_BYTES,
         )
+        server.on_connection_lost = self._end_connection
         await loop.create_server(server, sock=listener, ssl=tls_context, backlog=socket.SOMAXCONN)
         try:
             yield
@@ -87,7 +99,7 @@ class Gateway:
     async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         exchange = Exchange(request, self._reader, self._handle_read_failure)
         exchange.common_headers = self._create_cors_headers(request)
-        with exchange, contextlib.suppress(ConnectionError), self._track_exchange(exchange):
+        with exchange, contextlib.suppress(ConnectionError):
             try:
                 await self._route_request(exchange)
             except ConnectionError:
@@ -184,7 +196,7 @@ class Gateway:
         if status == HTTPStatus.NOT_MODIFIED:
             return await exchange.send_response(web.Response(status=status, headers=headers))
         offsets = select_range(request, validators, size) if has_ranges else None
-        is_open_ended = offsets is None or request.headers["Range"].endswith("-")
+        is_open_ended = offsets is None or not has_closed_range(request)
         if offsets is None:
             offsets = range(size)
         elif offsets:
@@ -193,7 +205,7 @@ class Gateway:
         else:
             status, message = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE, f"the file has {size} bytes"
             raise RequestError(status, "InvalidRange", message, {"Content-Range": f"bytes */{size}"})
-        response = web.StreamResponse(status=status, headers=headers | {"Accept-Ranges": "bytes"})
+        response = FileResponse(status=status, headers=headers | {"Accept-Ranges": "bytes"})
         response.content_type, response.content_length = "application/octet-stream", len(offsets)
         if request.method == "HEAD":
             return await exchange.send_response(response)

@@ -1,0 +1,79 @@
+"""Real clients that leave a request early. Usage: CASE URL
+
+Each line of the input lets it continue, so that the test can stop and resume the agent.
+"""
+
+import os
+import sys
+
+import aiohttp
+import fsspec
+
+case, url = sys.argv[1:]
+
+
+def wait_for_test(text):
+    print(text, flush=True)
+    input()
+
+
+def read_zarr(timeout_seconds, is_repeated):
+    """The cached metadata and the absent retries leave one request for each read."""
+    import zarr
+
+    def open_array(**options):
+        store = zarr.storage.FSStore(f"{url}/array", mode="r", retries=0, **options)
+        return zarr.Array(metadata, chunk_store=store, read_only=True)
+
+    metadata = {".zarray": fsspec.filesystem("http").cat_file(f"{url}/array/.zarray")}
+    array = open_array(timeout=aiohttp.ClientTimeout(total=timeout_seconds))
+    wait_for_test("ready")
+    wait_for_test("data" if array[:].any() else "fill values")
+    if is_repeated:
+        assert open_array()[:].any()
+
+
+def retry_boto3():
+    import boto3
+    import botocore.config
+
+    config = botocore.config.Config(read_timeout=1, retries={"max_attempts": 100, "mode": "legacy"})
+    client = boto3.client("s3", endpoint_url=os.environ["AWS_ENDPOINT_URL"], config=config)
+    client.head_object(Bucket=url.removeprefix("s3://"), Key="array/0")
+    timeouts = []
+
+    def report_first_timeout(caught_exception, **_):
+        if caught_exception and not timeouts:
+            timeouts.append(caught_exception)
+            wait_for_test("timeout")
+
+    client.meta.events.register("needs-retry.s3", report_first_timeout)
+    wait_for_test("ready")
+    client.get_object(Bucket=url.removeprefix("s3://"), Key="array/0", Range="bytes=0-99")["Body"].read()
+
+
+def read_headers():
+    import remfile
+
+    file_system = fsspec.filesystem("http")
+    for path in file_system.ls(f"{url}/array", detail=False):
+        assert file_system.exists(path) and not file_system.isdir(path)
+        assert remfile.File(path).length == file_system.size(path)
+
+
+def open_remfile():
+    import remfile
+
+    size = fsspec.filesystem("http").size(f"{url}/array/0")
+    wait_for_test("ready")
+    assert remfile.File(f"{url}/array/0").length == size
+
+
+CASES = {
+    "short-timeout": lambda: read_zarr(0.3, is_repeated=False),
+    "separate-read": lambda: read_zarr(1.5, is_repeated=True),
+    "retry": retry_boto3,
+    "headers": read_headers,
+    "remfile": open_remfile,
+}
+CASES[case]()
