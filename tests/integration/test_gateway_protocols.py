@@ -2,14 +2,16 @@
 
 import http.client
 import os
+import re
 import signal
 import socket
 import ssl
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import quote, unquote, urljoin, urlsplit
 
+import aiohttp
 import botocore.config
 import botocore.exceptions
 import botocore.session
@@ -24,6 +26,21 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 LARGE = create_random_bytes((9 << 20) + 17, 1)
 SIZE = len(LARGE)
 UNUSUAL_NAME = "a b+c%20?#&<é>\r.txt"
+LITERAL_NAMES = [
+    "LFP band",
+    "µV",
+    "日本語",
+    "a+b",
+    "c=a",
+    "probe(1),left@2",
+    "12:00",
+    "R&D",
+    "a;b",
+    "50%",
+    "5%x",
+]
+ENCODED_NAMES = [UNUSUAL_NAME, " leading", "trailing ", "it's", '"a"', "[1]*", "a\\b", "a\xa0b", "http.log"]
+ENCODED_NAMES += ["a%20b", "a?b", "a#b", "probe:1", "a&amp;b"]
 FILES = {
     "large": LARGE,
     "empty": b"",
@@ -154,23 +171,35 @@ def test_only_an_absent_path_has_status_404(endpoint):
     assert [send_request(f"{url}/empty", method)[0] for method in ("PUT", "DELETE", "POST")] == [405] * 3
 
 
-def test_fsspec_lists_a_name_that_resembles_a_url(cluster):
-    with serve_version(cluster, cluster.publish_files({"http.log": b"1"}).label) as (_, endpoint):
-        file_system = fsspec.filesystem("http")
-        assert [file_system.cat_file(url) for url in file_system.find(endpoint["http"])] == [b"1"]
-
-
-def test_fsspec_lists_names_unchanged_unless_a_url_must_encode_them(cluster):
-    """Zarr and xarray take a link's text for the name of an array, without decoding it."""
-    plain_names = ["LFP band", "µV", "日本語", "a+b", "condition=a", "probe(1),left@2"]
-    encoded_names = [UNUSUAL_NAME, " leading", "trailing ", "12:00", "it's", '"a"', "[1]*", "a\\b", "a\xa0b"]
-    files = {name: name.encode() for name in plain_names + encoded_names}
+@pytest.fixture(scope="module")
+def names_url(cluster):
+    """Each directory has one file, whose content is its name."""
+    files = {f"{index}/{name}": name.encode() for index, name in enumerate(LITERAL_NAMES + ENCODED_NAMES)}
     with serve_version(cluster, cluster.publish_files(files).label) as (_, endpoint):
-        file_system = fsspec.filesystem("http")
-        contents = file_system.cat(file_system.ls(endpoint["http"], detail=False))
-    listed_files = {url.rpartition("/")[2]: data for url, data in contents.items()}
-    assert {unquote(name): data for name, data in listed_files.items()} == files
-    assert listed_files.keys() & files.keys() == set(plain_names)
+        yield endpoint["http"]
+
+
+def test_fsspec_lists_a_name_unchanged_or_raises(names_url):
+    """Zarr and xarray take a link's text for the name of an array, without decoding it."""
+    file_system = fsspec.filesystem("http", client_kwargs={"headers": {"User-Agent": "Mozilla/5.0"}})
+    for index, name in enumerate(LITERAL_NAMES + ENCODED_NAMES):
+        directory = f"{names_url}/{index}"
+        assert file_system.exists(directory) and file_system.info(directory)
+        if name in LITERAL_NAMES:
+            assert file_system.cat(file_system.find(directory)) == {f"{directory}/{name}": name.encode()}
+        else:
+            with pytest.raises(aiohttp.ClientPayloadError):
+                file_system.find(directory)
+
+
+@pytest.mark.parametrize(
+    "headers", [{"Accept": "text/html,*/*"}, {"User-Agent": "curl/8"}, {"User-Agent": "Wget/1.21"}], ids=str
+)
+def test_client_that_interprets_html_gets_a_link_for_each_name(names_url, headers):
+    for index, name in enumerate(LITERAL_NAMES + ENCODED_NAMES):
+        directory = f"{names_url}/{index}/"
+        (link,) = re.findall('href="(.*?)"', send_request(directory, headers=headers)[2].decode())
+        assert (unquote(link), send_request(urljoin(directory, link))[2]) == (name, name.encode())
 
 
 def test_only_the_named_origin_gets_cors_headers(endpoint):

@@ -47,7 +47,8 @@ def compare_zarr():
 
 
 def compare_fsspec():
-    file_system, root = fsspec.url_to_fs(url)
+    options = {"headers": {"Accept": "text/html"}} if url.startswith("http") else {}  # A name has `%20`.
+    file_system, root = fsspec.url_to_fs(url, **options)
     paths = [unquote(path) if url.startswith("http") else path for path in file_system.find(root)]
     assert sorted(path.removeprefix(f"{root}/") for path in paths) == local_paths
     paths = file_system.glob(f"{root}/trials.parquet/*/*.parquet")

@@ -5,7 +5,6 @@ import contextlib
 import hmac
 import html
 import os
-import re
 import resource
 import socket
 import ssl
@@ -14,7 +13,7 @@ from collections.abc import AsyncIterator, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
-from urllib.parse import parse_qsl, quote, unquote_to_bytes
+from urllib.parse import parse_qsl, unquote_to_bytes
 
 from aiohttp import web
 
@@ -32,7 +31,8 @@ from pinch.worker.gateway.conditions import (
 from pinch.worker.gateway.connections import reset_connection
 from pinch.worker.gateway.endpoint import REGION, Endpoint
 from pinch.worker.gateway.exchange import Exchange, FileResponse
-from pinch.worker.gateway.listing import find_target, iterate_children
+from pinch.worker.gateway.index import AmbiguousLinkError, create_index, is_link_decoder
+from pinch.worker.gateway.listing import find_target
 from pinch.worker.gateway.s3 import RequestError
 
 THREAD_COUNT = 64  # Each waits for one miss.
@@ -40,7 +40,6 @@ KEEPALIVE_SECONDS = 7 * 86400  # The close of an idle connection can cross a req
 # A client may ask for a whole file only to learn its size, as remfile does.
 MAX_OPEN_ENDED_HINT_BYTES = 16 << 20
 METHODS = ("GET", "HEAD", "OPTIONS")
-LINK_SYNTAX = "%?#:;\\\"'&<>*[]"  # These have a meaning in a URL, in HTML, or in fsspec's patterns.
 
 
 class Server(web.Server):
@@ -166,8 +165,7 @@ class Gateway:
         if not file.is_directory:
             await self._send_file(exchange, file, has_ranges=request.method == "GET" or not is_http)
         elif raw_path.endswith("/"):
-            index = await exchange.call_in_thread(partial(self._create_index, file))
-            await exchange.send_response(web.Response(body=index, content_type="text/html", charset="utf-8"))
+            await self._send_index(exchange, file)
         else:
             headers = {"Location": f"{raw_path}/"}
             await exchange.send_response(web.Response(status=HTTPStatus.MOVED_PERMANENTLY, headers=headers))
@@ -179,13 +177,19 @@ class Gateway:
             response.body = await exchange.call_in_thread(partial(s3.create_bucket_document, *arguments))
         await exchange.send_response(response)
 
-    def _create_index(self, directory: File) -> bytes:
-        """fsspec and rclone list a directory through the links of this page."""
-        links = (
-            f'<a href="{encode_link(name)}">{html.escape(name.decode(errors="replace"))}</a><br>\n'
-            for name, _ in iterate_children(self._reader.manifest, directory)
-        )
-        return "".join(["<!DOCTYPE html>\n", *links]).encode()
+    async def _send_index(self, exchange: Exchange, directory: File) -> None:
+        """A refusal is a truncated body, since fsspec's `exists` takes an error status for an absent path."""
+        response = web.Response(content_type="text/html", charset="utf-8")
+        encodes_links = exchange.request.method == "HEAD" or is_link_decoder(exchange.request)
+        try:
+            arguments = self._reader.manifest, directory, encodes_links
+            response.body = await exchange.call_in_thread(partial(create_index, *arguments))
+        except AmbiguousLinkError as error:
+            self._record_failure(UnavailableError(str(error)))
+            response.body = body = html.escape(str(error)).encode()
+            response.headers["Content-Length"] = str(len(body) + 1)
+            response.force_close()
+        await exchange.send_response(response)
 
     async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
         request, size = exchange.request, file.entry.size
@@ -211,18 +215,6 @@ class Gateway:
             return await exchange.send_response(response)
         needs_all = not is_open_ended or len(offsets) <= MAX_OPEN_ENDED_HINT_BYTES
         await exchange.send_file(response, file, offsets, needs_all)
-
-
-def encode_link(name: bytes) -> str:
-    """Encode as little of `name` as possible: fsspec, and so Zarr, takes the link for the name."""
-    link = "".join(
-        character
-        if character.isprintable() and character not in LINK_SYNTAX
-        else quote(os.fsencode(character))
-        for character in os.fsdecode(name)
-    )
-    link = re.sub("^ | (?=/?$)", "%20", link)  # Browsers strip these spaces.
-    return re.sub("^http", "%68ttp", link)  # fsspec would take it for another site's URL, and omit it.
 
 
 async def send_error(exchange: Exchange, error: RequestError) -> None:
