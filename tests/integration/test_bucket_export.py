@@ -150,6 +150,18 @@ def test_ambiguous_url_is_refused_before_any_change(cluster, prefix, url, proble
     assert prefix.read_objects() == {"file": b"new"}
 
 
+@pytest.mark.parametrize("command", ["export", "verify"])
+@pytest.mark.parametrize("suffix", ["", "/"])
+def test_prefix_that_is_an_object_is_refused_before_any_change(cluster, prefix, command, suffix):
+    label = cluster.publish_files({"file": b"new"}).label
+    prefix.write_objects({"file": b"old"})
+    prefix.call_s3("put_object", Key="archive", Body=b"object")
+    prefix.url += suffix
+    assert "it is an object, not a prefix" in prefix.run_pinch(command, label, status=2).stderr
+    prefix.call_s3("delete_object", Key="archive")
+    assert prefix.read_objects() == {"file": b"old"}
+
+
 @pytest.mark.parametrize("marker_key", [MARKER, f"archive/{MARKER}", f"archive/sub-01/{MARKER}"])
 def test_part_of_an_unfinished_export_is_not_imported(cluster, prefix, marker_key):
     prefix.write_objects({"sub-01/signal.zarr/0": b"chunk"})

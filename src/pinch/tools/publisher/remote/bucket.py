@@ -29,7 +29,10 @@ class Bucket(S3Files):
             raise self.create_error(b"", "a prefix has no versionId: remove it from the URL")
         if key.startswith("/"):  # MinIO lists nothing below such a prefix, but writes without the slash.
             raise self.create_error(b"", "the prefix starts with a slash: write s3://BUCKET/PREFIX")
-        return {file.path: file for file in self.iterate_objects()}
+        objects = {file.path: file for file in self.iterate_objects()}
+        if key and not objects and self.has_path(b""):  # MinIO then lists none of the objects below it.
+            raise self.create_error(b"", "it is an object, not a prefix: remove it, or choose another prefix")
+        return objects
 
     def is_valid_path(self, path: bytes) -> bool:
         try:
