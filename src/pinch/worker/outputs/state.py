@@ -1,4 +1,4 @@
-"""The file in which an output directory records its changes to a version (docs/mount.md)."""
+"""The file in which an output directory records its changes to a version (docs/formats.md)."""
 
 import os
 import shlex
