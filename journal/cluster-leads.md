@@ -1,6 +1,6 @@
 # Leads on the cluster and the operator's tools
 
-Testers listed these at 820a07a, from reading or from one observation. Each has been tried. Tests are in `tests/faults/`.
+Models that tested 820a07a listed these, from reading or from one observation. Each has been tried. Tests are in `tests/faults/`.
 
 | Lead | Result |
 |---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 Launch and exit took 0.25 s over the `wan` link, against a target of 0.16 s. [launch.md](launch.md) has three earlier rounds; the last one removed imports and gained 3%.
-This round changed the order of the work. **It missed the target:** the launch is about 30 ms shorter, and the exit is unchanged.
+These changes altered the order of the work. **It missed the target:** the launch is about 30 ms shorter, and the exit is unchanged.
 
 Figures are medians in ms, measured over the emulated `wan` link with 8 storage nodes, a 128 MiB budget and an empty cache, as root and without a cgroup. The worker had 4 of 32 vCPUs,
 which other processes used too; the load was 40 to 130. The variants of one table ran alternately, and only they compare. The analysis reads 4 KiB of one file, after `import numpy`
@@ -21,7 +21,7 @@ There are three chains, and an analysis waits for the first two. Time stamps in 
 | The agent's event loop runs, and the budget and scratch space are checked | 150 | 141 |
 | The reply is read: a round trip, and 14 in the replica | 175 | 154 |
 | The analysis starts: the mount 4, two forks 5 | 184 | 164 |
-| The read path is imported. Before this round, the analysis started about 9 later | 185 | 178 |
+| The read path is imported. Before these changes, the analysis started about 9 later | 185 | 178 |
 | The predictors are imported | 206 | 201 |
 | TLS to a storage node is up | 248 | 223 |
 
@@ -59,7 +59,7 @@ That led to the last change. From `exec` to the end of an immediate read in a ve
 
 | Variant | Median | Lower quartile |
 | --- | --- | --- |
-| Before this round | 560 | 493 |
+| Before these changes | 560 | 493 |
 | With the changes above | 567 | 456 |
 | Pages and padding before the predictors' imports | 514 | 453 |
 

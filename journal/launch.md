@@ -137,7 +137,7 @@ at 155: the agent's imports, and the imports before the request plus its round t
 ### The problem
 
 Launch and exit take about 0.3 s over the `wan` link, against a target of 0.16 s. For runs of 2.5 s, that is 0.12 of the slowdown.
-**This round missed the target.** It saved 5% of the CPU time and 1.5 MiB, and at most 3% of the wall time
+**These changes missed the target.** They saved 5% of the CPU time and 1.5 MiB, and at most 3% of the wall time
 where cores are free.
 
 Figures are medians in ms, measured over the emulated `wan` link with 8 storage nodes, a 205 MiB dataset and a 128 MiB budget, without a cgroup. The analysis
@@ -146,7 +146,7 @@ Rows marked * ran at nice -10, as did the cluster. CPU time is that of the launc
 
 ### The account
 
-Time stamps in the code before this round, 21 runs*. The parts of the imports are from one profile in a faster period.
+Time stamps in the code before these changes, 21 runs*. The parts of the imports are from one profile in a faster period.
 
 | From `exec` | Event | What took the time |
 | --- | --- | --- |

@@ -43,7 +43,7 @@ At 100 nodes a second loss hits a shared group twice as often, in a quarter of t
 
 An owner sends a hash of its names in the group for each dataset, and a holder lists only the datasets whose hash differs. Until the owner has reconciled the group, the hash covers the sizes too.
 
-**Wrong guess: names suffice, since the audit's inspection finds a truncated file.** A tester lost data in two ways. The audit skipped datasets without a version, and so a study's uncommitted results.
+**Wrong guess: names suffice, since the audit's inspection finds a truncated file.** Tests lost data in two ways. The audit skipped datasets without a version, and so a study's uncommitted results.
 And a file that shrinks below the file system, as in fsck, keeps its ctime. The hourly pass still compares only names, and the audit now inspects every dataset.
 
 | CPU seconds for a million files, tmpfs, load average 40 | |

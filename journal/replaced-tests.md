@@ -8,7 +8,7 @@ A model that wrote none of the changes compared the tests with those of 9fa215b.
 - With the protection removed from the source, the tests of 25 bugs failed. That was not confirmed for F188, F275, F278, F323 and F462.
 
 These tests stay weaker. A number is that of the contract that removes the behaviour: 1 to 6 are about runs, 8 to 11 about versions, 12 and 13 about results,
-17 about imports and 18 about exports.
+15 about appends, 17 about imports and 18 about exports.
 
 | Test or assertion | Rule |
 |---|---|

@@ -89,7 +89,7 @@ weak guess. That probably explains the 23 s of `shuffled_hdf5_groups`, whose ord
 **CPU time comes from a cgroup.** The launcher's resource usage omits processes that it does not wait for, and sampling misses short ones. The report's
 figures by process cover 94 to 96% of the cgroup's added time.
 
-**The real worker's mix was written first,** before its author had read the worker or the research notes. Two analyses were then adjusted on
+**The real worker's mix was written first,** by a model that had not read the worker's code. Two analyses were then adjusted on
 local time only: `population_svd` computed too little, and `pair_correlations` too long.
 At full size (23.4 GB), the nine local runs take 25 to 46 s on the same busy machine, in at most 353 MiB.
 

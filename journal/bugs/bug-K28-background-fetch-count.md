@@ -25,7 +25,7 @@ run never prints. The agent now prints a notice once the traffic exceeds twice t
 No bound on traffic is possible for a run that must succeed. A cache of C bytes holds at most C of a working set of W, so each further pass fetches at least W - C: 24 MiB in the script.
 The analysis chooses the number of passes. A bound would have to exceed the budget, or fail a run that the budget merely slows, and the budget's promise allows fetches to stall but not that excess.
 
-What the limit counts is stated in docs/guarantees.md, docs/reference.md and `pinch run --help`: the distinct 64 KiB blocks and manifest pages that the analysis reads, cached or not.
+What the limit counts is stated in docs/semantics.md, docs/reference.md and `pinch run --help`: the distinct 64 KiB blocks and manifest pages that the analysis reads, cached or not.
 `test_refetches_beyond_twice_the_limit_are_announced_during_the_run` shows that the rest is not silent.
 
 Any tester, reviewer or developer that this file credits was a model.
