@@ -66,3 +66,38 @@ without cgroups.
 | The analysis exceeds `--mem` | Only the analysis was killed: status 137, a report, and `OUT_OF_MEMORY` |
 | `exec srun pinch run` with `--signal=B:TERM@120` | `srun` killed its task at once, so `B:` must be omitted there |
 | `pinch agent serve --detach` in the job | With `linuxproc`, the agent outlived the job, so the job must stop it |
+
+## Release 0.3.0, as a new user
+
+One trial each at f591d698, as root, on 5 shared cores with Python 3.11.7 and etcd 3.4.23. etcd and FUSE were installed already, so the apt step of `scripts/setup` did not run.
+
+| Installation | Result |
+|---|---|
+| `scripts/demo` in a fresh clone | Passed in 46 s, with the setup |
+| A wheel in a new virtual environment, then `pinch demo` outside the checkout | Passed in 21 s |
+| The same with `pip install git+file://...` | Passed in 22 s |
+
+### The upgrade from 0.2.0
+
+9fa215b was installed with pip, and wrote a cluster of 3 replicas and 4 storage nodes. It had six versions of up to 440 MiB and 3,019 files, with a symlink, an empty
+file and an empty directory: a publish, two appends, a removal, and saves into the same and into another dataset. It also had a deleted and collected version, a tag,
+two valid tokens and a revoked one, traces, an unsaved output directory and a backup. The old release exported every version.
+
+The upgrade followed docs/operations.md: `metadata backup`, `cluster down`, `pip install --upgrade` of the wheel, `cluster up` and `cluster status --wait`.
+
+| Check | Result |
+|---|---|
+| Each version against the old release's export: `pinch verify`, a new export with `diff -r` and its modes and times, and `diff -r` through the mount | Equal |
+| Every earlier field of `versions --json` and `token list --all --json` | Equal. The valid tokens work, and the revoked one gives 77 |
+| The old trace | `pinch plan` finds it, and a rerun uses all 79 blocks that `replay` prefetches |
+| The old run's report; the old output directory | `pinch report` renders it. `save` refuses the directory until `output adopt`, and then applies its deletion too |
+| An old client | Status 77, "protocol mismatch" |
+| An append and a study of two tasks, with the old token | Committed, with the expected bytes |
+| `cluster set copies 3` | Healthy, with three files of each of 161 chunks. After `gc`, the first check passes again |
+| All three replicas emptied, and the old backup restored by the runbook | The listing and the first check pass again, and the revoked token stays revoked |
+
+No node of `cluster up` logged a warning. The trial found one omission in the changelog: `pinch provenance` exits with 2 for a file that 0.2.0 saved, whose inputs and command
+are in `pinch versions --json`.
+
+`python -m checker upgrade --seconds 90 --clients herd tags tokens`, from the same old build, recorded 121,154 operations and no violation.
+`tests/compatibility` opens a cluster, a backup and an output directory of each of 585ef15, 820a07a and 9fa215b, and passes. The upgrade of systemd units on separate machines was not repeated.
