@@ -292,6 +292,19 @@ def test_prefetch_from_a_slow_disk_tier_drops_no_block():
     assert scheduler.cache.find_absent_key(keys) is None
 
 
+@pytest.mark.parametrize("predictor_names", [(), PREDICTOR_NAMES])
+def test_working_set_within_the_budget_stays_cached_while_spills_lag(predictor_names):
+    """Only the blocks that were dropped before the first refetch are fetched twice."""
+    simulation = Simulation(
+        MANIFEST, divide_budget(64 * MIB, 32 * MIB), PROFILES["lan"], predictor_names=predictor_names
+    )
+    simulation.disk_bytes_per_second = 4 * MIB
+    reads = [Read(b"data", index * MIB // 4, MIB // 4, 0) for index in range(4 * 48)]
+    generator = random.Random(1)
+    result = simulation.run([read for _ in range(10) for read in generator.sample(reads, len(reads))])
+    assert result.fetched_blocks <= 1.5 * result.distinct_blocks
+
+
 def test_large_tier_still_spills_to_a_slow_disk():
     """Only a job can show that the disk is fast again."""
     scheduler = Scheduler(divide_budget(1024 * MIB, 512 * MIB))

@@ -60,7 +60,8 @@ class Cache:
         self.disk_speed = DiskSpeed()
         self._admission = DiskAdmission(budget.disk_slot_count)
         self._copies = BlockQueue()  # The blocks that are in both tiers. Evicting those needs no write.
-        self._fetch_count_since_load = budget.memory_slot_count
+        self._fetch_count_since_load = self._fetch_count_since_refetch = budget.memory_slot_count
+        self._unspilled = BlockQueue()  # Dropped for a transfer, although the disk tier had slots for them.
         self._retention_clock = 0
         self._dropped_bytes = 0  # Prefetched from the network, and evicted from both tiers before any read.
         self._recent: deque[tuple[ChunkState, int]] = deque()
@@ -98,6 +99,16 @@ class Cache:
     def disk_block_count(self) -> int:
         """The blocks that are only on disk."""
         return self._disk_evictable.block_count
+
+    @property
+    def must_wait_for_spills(self) -> bool:
+        """Whether transfers take only free slots, because the victims of earlier ones were fetched again."""
+        return (
+            self._fetch_count_since_refetch < self.memory.slot_count
+            and self.spilling_count > 0
+            and len(self._disk) > 0
+            and not self.disk_speed.is_slow
+        )
 
     @property
     def avoidable_fetch_count(self) -> int:
@@ -173,7 +184,8 @@ class Cache:
         # While blocks return from disk, a dropped one would probably be fetched again.
         is_disk_reused = self._fetch_count_since_load < self.memory.slot_count
         must_wait = is_ahead or (
-            not self.disk_speed.is_slow and (is_load or is_disk_reused or not self.spilling_count)
+            not self.disk_speed.is_slow
+            and (is_load or is_disk_reused or not self.spilling_count or self.must_wait_for_spills)
         )
         return self.memory.free_count if self.free_target and must_wait else self.available_count
 
@@ -275,6 +287,9 @@ class Cache:
         self._start_transfer(DEMAND if source is None else PREFETCH, chunk, mask)
         self.fetching_count += mask.bit_count()
         self._fetch_count_since_load += mask.bit_count()
+        self._fetch_count_since_refetch += mask.bit_count()
+        if self._unspilled.block_count and self._unspilled.remove_blocks(chunk.id, mask):
+            self._fetch_count_since_refetch = 0
         if source is not None:
             chunk.add_unread(mask, source)
             # Before their read, the window would evict further blocks.
@@ -412,7 +427,11 @@ class Cache:
     def _drop_victims(self, free_count: int) -> None:
         while (count := free_count - self.memory.free_count) > 0 and self.evictable.block_count:
             victim = self.evictable.get_victim()
-            self._drop_blocks(self.chunks[victim.chunk_id], self.evictable.evict_blocks(victim, count))
+            chunk, mask = self.chunks[victim.chunk_id], self.evictable.evict_blocks(victim, count)
+            if self.spilling_count and (lost := mask & ~chunk.disk.mask):
+                self._unspilled.add_blocks(chunk.id, lost)
+                self._unspilled.truncate(len(self._disk))
+            self._drop_blocks(chunk, mask)
 
     def _spill_blocks(self, chunk: ChunkState, mask: int, next_use: int | None) -> None:
         if copies := mask & chunk.disk.mask:

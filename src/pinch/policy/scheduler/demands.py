@@ -69,11 +69,17 @@ class DemandQueue:
         cache = self._cache
         while self.queued_ids:
             request = self.requests[self.queued_ids[0]]
+            if cache.must_wait_for_spills and self._count_new_slots(request) > cache.memory.free_count:
+                return
             if self._count_required_slots(request) > cache.available_count:
                 if len(self.requests) > len(self.queued_ids) or cache.in_flight_count or cache.spilling_count:
                     return
                 self._unpin_windows()  # Nothing in progress will free a slot.
             self._start_request(self.queued_ids.popleft(), request)
+
+    def _count_new_slots(self, request: Request) -> int:
+        get_chunk = self._cache.get_chunk
+        return sum((mask & ~get_chunk(chunk_id).memory.mask).bit_count() for chunk_id, mask in request.parts)
 
     def _count_required_slots(self, request: Request) -> int:
         """Return how far `available_count` can fall when the request's blocks are pinned and in memory."""
