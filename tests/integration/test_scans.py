@@ -75,6 +75,23 @@ PAUSE_IN_MAPPING = """
             print(flush=True)
             input()
 """
+# Each long extent raises the length of the next window, of which one page is touched.
+PAUSE_IN_SPARSE_MAPPING = """
+    import mmap, os, sys, zlib
+    is_writable = os.path.exists(sys.argv[1] + "/writable")
+    with open(sys.argv[1] + "/data.bin", "r+b" if is_writable else "rb") as file:
+        view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_WRITE if is_writable else mmap.ACCESS_READ)
+    offsets = range(0, len(view), 3 << 19)
+    for index, offset in enumerate(offsets):
+        zlib.crc32(view[offset : offset + (1 if index % 2 else 1 << 20)])
+        if is_writable:
+            view[offset + 8192] = index
+            view.madvise(mmap.MADV_DONTNEED, offset + 8192, 4096)  # The page is dirty, and unmapped.
+        if index % 4 == 0:
+            print(flush=True)
+            input()
+    assert not is_writable or [view[offset + 8192] for offset in offsets] == list(range(len(offsets)))
+"""
 MAP_AND_CLOSE = """
     import mmap, sys, zlib
     for index in range(14):
@@ -101,10 +118,10 @@ def test_scans_read_the_right_bytes(cluster, tmp_path, variant):
         assert outcome.report["read_count"] < total_bytes / 8000 / 2
 
 
-def sample_run(cluster, label, code, directory):
+def sample_run(cluster, label, code, directory, variables=None):
     """Return the bytes in the cache's tiers and those in the page cache, at each pause."""
     options = ["--cache-budget", BUDGET_BYTES, "--max-fetch", "100%"]
-    analysis, samples = Analysis(cluster, label, code, directory, options, ["{data}"]), []
+    analysis, samples = Analysis(cluster, label, code, directory, options, ["{data}"], (), variables), []
     while analysis.process.stdout.readline():
         process_ids = [child.pid for child in psutil.Process(analysis.process.pid).children(recursive=True)]
         samples.append((sample_cache_bytes(process_ids), sample_unmapped_bytes(process_ids)))
@@ -126,3 +143,16 @@ def test_pages_of_closed_mappings_leave_the_page_cache(cluster, tmp_path):
     """The kernel reports a `close` later, so the last files may still have their pages."""
     samples = sample_run(cluster, cluster.publish_files(FILES).label, MAP_AND_CLOSE, tmp_path)
     assert max(page_bytes for _, page_bytes in samples) < 3 * len(FILES["long/13.gz"])
+
+
+@pytest.mark.parametrize("is_writable", [False, True])
+@pytest.mark.parametrize("memory_bytes", [None, BUDGET_BYTES // 2], ids=["memory", "memory-and-disk"])
+def test_untouched_readahead_stays_within_the_budget(cluster, tmp_path, is_writable, memory_bytes):
+    files = {"data.bin": create_random_bytes(36 * MIB, 1) * 10} | ({"writable": b""} if is_writable else {})
+    variables = {"SLURM_MEM_PER_NODE": str(4 * memory_bytes // MIB)} if memory_bytes else {}
+    samples = sample_run(
+        cluster, cluster.publish_files(files).label, PAUSE_IN_SPARSE_MAPPING, tmp_path, variables
+    )
+    assert max(map(sum, samples)) <= BUDGET_BYTES
+    assert max(tier_bytes for tier_bytes, _ in samples) > BUDGET_BYTES / 2
+    assert max(page_bytes for _, page_bytes in samples) < BUDGET_BYTES / 4

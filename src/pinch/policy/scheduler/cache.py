@@ -56,6 +56,7 @@ class Cache:
         self._waste_limit = waste_limit
         self._refetches = RefetchMeter()
         self._disk = DiskSlots(budget.disk_slot_count)
+        self.remove_unwritten_disk_slots = self._disk.remove_unwritten_slots
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
         self.disk_speed = DiskSpeed()
         self._admission = DiskAdmission(budget.disk_slot_count)

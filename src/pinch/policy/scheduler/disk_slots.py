@@ -82,6 +82,14 @@ class DiskSlots:
         self._states[slot_count:] = self._states[slot_count:].translate(TRUNCATED_STATES)
         self._allowance = self._eviction_count = 0
 
+    def remove_unwritten_slots(self, max_count: int) -> int:
+        """Remove up to `max_count` slots at the end that have no disk space, and return their count."""
+        count = min(max_count, len(self._states) - len(self._states.rstrip(bytes([UNWRITTEN]))))
+        del self._states[len(self._states) - count :]
+        self._released_slots.clear()
+        self._set_allowance(self._allowance)
+        return count
+
     def record_load(self, slots: list[int], is_verified: bool) -> None:
         """Release the slots of corrupt blocks. A series of failed loads counts as an I/O error."""
         self._failed_load_count = 0 if is_verified else self._failed_load_count + 1

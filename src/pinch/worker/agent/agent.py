@@ -131,7 +131,7 @@ class Agent:
         self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
         self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)
         self._page_requests = PageRequests(self._services.record, self._sessions, self._stalls)
-        self._forecasts = Forecasts(scheduler, self._memory, self._arena.slot_count)
+        self._forecasts = Forecasts(scheduler, self._memory, self._arena.slot_count, budget.disk_slot_count)
         self._traffic_notice = TrafficNotice(self._services, self._sessions)
         self._fetch_processes.get_stall_seconds = self._services.record.stall_meter.get_total_seconds
         self._services.fetcher.on_stall = self._reads.decline_readaheads
@@ -291,7 +291,8 @@ class Agent:
             case messages.GetPage():
                 self._page_requests.add_request(reader, request_id, request)
             case messages.GetForecast():
-                reader.send(request_id, self._forecasts.create_forecast(reader, request.stream))
+                forecast = self._forecasts.create_forecast(reader, request.stream, request.requested_bytes)
+                reader.send(request_id, forecast)
             case messages.Hint() | messages.PathHint():
                 with self._services.record.prediction_guard:
                     self._add_hints(request)

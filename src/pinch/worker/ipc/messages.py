@@ -126,6 +126,7 @@ class PathHint(Message):
 
 class GetForecast(Message):
     stream: int  # With NO_STREAM, a mount asks only for memory in the page cache.
+    requested_bytes: int = 0  # Of that memory, for the readahead of mappings.
 
 
 class Forecast(Message):

@@ -36,16 +36,21 @@ class PageFaults:
 
     def start_window(self, node_id: int, offset: int, thread_id: int) -> bool:
         """Handle a fault on the page at `offset`. Return whether an access with that page is recorded."""
+        budget = self._readahead.budget
+        budget.record_fault(node_id, offset)
+        if budget.requested_bytes > self.pushes.granted_bytes:
+            self.pushes.request_grant()
         for pushed in (batch := self.pushes.get_batch(thread_id)):
             if pushed.start <= offset < pushed.end and pushed.node_id == node_id:
                 if not self._readahead.queue:  # It has not overtaken the push, so the pages were dropped.
                     self.pushes.record_loss(thread_id)
-                self._readahead.request_pages(node_id, offset, pushed.end)
+                self._readahead.request_pages(node_id, offset, pushed.end, thread_id)
                 return True
         with self._windows_lock:
             windows = self._last_windows = self._windows.get(node_id) or self._add_file(node_id)
             extent, start, end = windows.choose_window(offset, is_estimate_fixed=bool(batch))
             is_new = offset not in extent.recorded
+        end = min(end, offset + budget.get_kept_bytes())
         if node_id in self._nodes:
             file, start, end = self._clip_to_overlay(node_id, offset, start, end)
         else:
@@ -60,7 +65,7 @@ class PageFaults:
                 windows.confirm_window(extent, start, end)
             self.pushes.add_window(FileRange(node_id, start, end), offset, thread_id)
         if end - start > mmap.PAGESIZE:
-            self._readahead.request_pages(node_id, start, end)
+            self._readahead.request_pages(node_id, start, end, thread_id)
         return start < end
 
     def _add_file(self, node_id: int) -> FaultWindows:

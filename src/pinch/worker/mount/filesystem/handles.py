@@ -51,7 +51,7 @@ class OpenHandles:
     def _drop_unused_pages(self, node_id: int) -> None:
         """Do nothing unless the file's only handle is that of the server's readahead."""
         if self.counts.get(node_id) == 1 and self._readahead.has_handle(node_id):
-            self._readahead.queue.append((node_id, 0, 0, os.POSIX_FADV_DONTNEED))
+            self._readahead.drop_pages(node_id, 0, 0)
 
     def _notify_kernel(self, *pieces: bytes) -> None:
         with contextlib.suppress(OSError):  # The kernel has forgotten the file, or the mount has ended.

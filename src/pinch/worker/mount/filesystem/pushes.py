@@ -17,6 +17,7 @@ from pinch.worker.ipc.access_log import INFERRED_FLAG
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import NO_STREAM, Forecast, GetForecast
 from pinch.worker.mount.filesystem.files import FileTable
+from pinch.worker.mount.filesystem.page_budget import MIN_CAPACITY_BYTES
 from pinch.worker.mount.filesystem.push_window import MAX_BATCH_COUNT, FileRange, PushWindow
 from pinch.worker.mount.filesystem.readahead import Readahead
 from pinch.worker.mount.filesystem.speculation import is_near_limit, may_count_padding
@@ -27,6 +28,7 @@ CPUS_PER_THREAD = 2
 PAUSE_SECONDS = 1.0
 MAX_IDLE_SECONDS = 1.0
 MAX_UNMATCHED_COUNT = 4
+GRANT_INTERVAL_SECONDS = 0.05
 MIN_REQUEST_INTERVAL_SECONDS, MAX_REQUEST_INTERVAL_SECONDS = 0.005, 0.16
 
 
@@ -54,8 +56,9 @@ class Pushes:
         self._max_thread_count = count_usable_cpus() // CPUS_PER_THREAD
         self._resume_time = 0.0
         self._padding_bytes = 0  # The first and the last block of a pushed range may never be touched.
-        self._granted_bytes = 0  # What the budget leaves for this mount's pages.
-        self._reserved_bytes = 0  # The part of that which is not for pushes.
+        self.granted_bytes = 0  # What the budget leaves for this mount's pages.
+        self._reserved_bytes = 0  # The part of that which is not for mappings.
+        self._grant_request_time = 0.0
         self._client: AgentClient | None = None  # That of `_channel`.
         self._channel: Channel | None = None
         self._requested_thread_ids: set[int] = set()
@@ -88,23 +91,31 @@ class Pushes:
             if thread := self._threads.get(thread_id):
                 thread.window.reset_confidence()
 
-    def reserve_bytes(self, byte_count: int) -> bool:
-        """Take memory for other pages than pushed ones. If too little is granted, ask for the next call."""
+    def request_grant(self) -> None:
+        """Ask for the memory that the page budget needs, and collect the answer to an earlier call."""
+        if (now := monotonic()) < self._grant_request_time and NO_STREAM not in self._requested_thread_ids:
+            return
         with self._lock:
-            try:
-                self._receive_forecasts()
-                if not self._granted_bytes or self._client is not self._reader.client:
-                    self._request_forecast(NO_STREAM)
-            except (OSError, OperationError, PinchError):
-                self._forget_channel()
-            pushed_bytes = sum(thread.window.batch_bytes for thread in self._threads.values())
-            has_room = self._reserved_bytes + pushed_bytes + byte_count <= self._granted_bytes
+            is_due = now >= self._grant_request_time
+            self._grant_request_time = now + GRANT_INTERVAL_SECONDS if is_due else self._grant_request_time
+            self._update_grant(is_due)
+
+    def reserve_bytes(self, byte_count: int) -> bool:
+        """Take memory for pages that no mapping reads. If too little is granted, ask for the next call."""
+        with self._lock:
+            self._update_grant(not self.granted_bytes)
+            budget = self._readahead.budget
+            # Once a file has been mapped, its readahead keeps half.
+            mapped_bytes = max(budget.used_bytes, self.granted_bytes // 2 * (budget.requested_bytes > 0))
+            has_room = self._reserved_bytes + mapped_bytes + byte_count <= self.granted_bytes
             self._reserved_bytes += byte_count * has_room
+            self._set_capacity()
             return has_room
 
     def release_bytes(self, byte_count: int) -> None:
         with self._lock:
             self._reserved_bytes -= byte_count
+            self._set_capacity()
 
     def push_next(self) -> None:
         """Queue at most one range for the kernel. The threads take turns."""
@@ -122,6 +133,19 @@ class Pushes:
             except (OSError, OperationError, PinchError):
                 self._forget_channel()
 
+    def _update_grant(self, is_request_due: bool) -> None:
+        try:
+            self._receive_forecasts()
+            if is_request_due or self._client is not self._reader.client:
+                self._request_forecast(NO_STREAM)
+        except (OSError, OperationError, PinchError):
+            self._forget_channel()
+
+    def _set_capacity(self) -> None:
+        self._readahead.budget.capacity_bytes = max(
+            self.granted_bytes - self._reserved_bytes, MIN_CAPACITY_BYTES
+        )
+
     def _forget_channel(self) -> None:
         """The next read reports a lost agent."""
         self._channel = None
@@ -132,7 +156,7 @@ class Pushes:
         idle_ids = [key for key, thread in threads.items() if now > thread.fault_time + MAX_IDLE_SECONDS]
         is_full = len(threads) - len(idle_ids) >= self._max_thread_count
         for removed_id in list(threads) if is_full else idle_ids:
-            self._drop_batch(threads.pop(removed_id).window)
+            del threads[removed_id]
             self.due_threads.pop(removed_id, None)
         if is_full:
             self._resume_time = now + PAUSE_SECONDS
@@ -145,7 +169,7 @@ class Pushes:
         if not (window.forecast[0].is_continuation or may_count_padding(self._reader, self._padding_bytes)):
             return False
         sizes = [other.window.batch_bytes for other in self._threads.values() if other.window is not window]
-        max_bytes = self._granted_bytes - self._reserved_bytes
+        max_bytes = self._readahead.budget.get_kept_bytes()
         share_bytes = max_bytes // (1 + len(sizes) - sizes.count(0))
         item = window.take_next_range(min(share_bytes, max_bytes - sum(sizes)), self._is_cached)
         if item is None:
@@ -155,7 +179,7 @@ class Pushes:
         if not item.is_continuation or item.end > -(-item.start & -BLOCK_BYTES):
             file = self._files.get_attributes(item.node_id)
             self._reader.record_read(file, item.start, item.end - item.start, thread_id | INFERRED_FLAG)
-        self._readahead.queue.append((*window.batch[-1][:3], os.POSIX_FADV_WILLNEED))
+        self._readahead.queue.append((*window.batch[-1][:3], os.POSIX_FADV_WILLNEED, thread_id))
         return True
 
     def _is_cached(self, item: FileRange) -> bool:
@@ -165,7 +189,7 @@ class Pushes:
     def _end_batch(self, thread_id: int, thread: FaultingThread) -> None:
         now, window = monotonic(), thread.window
         if window.unmatched_count >= MAX_UNMATCHED_COUNT:
-            self._drop_batch(window)
+            window.take_batch()  # A sweep drops its pages.
         is_needed = window.unmatched_count or len(window.forecast) < 2 * MAX_BATCH_COUNT
         if is_needed and now >= thread.request_time and thread_id not in self._requested_thread_ids:
             seconds = 2 * thread.request_interval_seconds if window.unmatched_count else 0
@@ -173,19 +197,16 @@ class Pushes:
             thread.request_interval_seconds, thread.request_time = seconds, now + seconds
             self._request_forecast(thread_id)
 
-    def _drop_batch(self, window: PushWindow) -> None:
-        """The kernel keeps the pages that are dirty, or that a process has mapped."""
-        self._readahead.queue.extend((*pages[:3], os.POSIX_FADV_DONTNEED) for pages in window.take_batch())
-
     def _request_forecast(self, thread_id: int) -> None:
         if self._client is not self._reader.client:  # `pinch mount` may replace its agent.
-            self._client, self._channel, self._granted_bytes = self._reader.client, None, 0
+            self._client, self._channel, self.granted_bytes = self._reader.client, None, 0
+            self._set_capacity()
             self._requested_thread_ids.clear()
             channel = Channel(self._client.address)
             channel.close_descriptors()
             self._channel = None if channel.greeting.is_transient else channel
         if self._channel and thread_id not in self._requested_thread_ids:
-            self._channel.send(GetForecast(thread_id), thread_id)
+            self._channel.send(GetForecast(thread_id, self._readahead.budget.requested_bytes), thread_id)
             self._requested_thread_ids.add(thread_id)
 
     def _receive_forecasts(self) -> None:
@@ -194,7 +215,8 @@ class Pushes:
             self._requested_thread_ids.discard(thread_id)
             if not isinstance(forecast, Forecast):
                 continue
-            self._granted_bytes, base = forecast.max_pushed_bytes, self._reader.file_id_base - 1
+            self.granted_bytes, base = forecast.max_pushed_bytes, self._reader.file_id_base - 1
+            self._set_capacity()
             if thread := self._threads.get(thread_id):
                 thread.window.set_forecast(
                     [

@@ -14,13 +14,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from pinch.common.errors import PinchError
+from pinch.common.system.linux import request_short_time_slice
 from pinch.common.system.threads import try_start_thread
+from pinch.worker.mount.filesystem.page_budget import MAX_RANGE_BYTES, PageBudget
 from pinch.worker.mount.fuse.kernel import OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
 from pinch.worker.mount.mountpoint import libc
 
 CLONE_FILES = 0x400
-MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.
 MAX_PATH_BYTES = 4096
 MAX_OPEN_FILE_COUNT = 256
 MAX_QUEUE_LENGTH = 8192
@@ -38,21 +39,29 @@ class Readahead:
     ) -> None:
         """`get_path` takes a node ID. A file is closed once it has been unused for `idle_seconds`."""
         self.is_enabled = True  # After an unmount, the directory may have another mount.
-        # Node ID, start, end and advice. The leader works through them between requests.
-        self.queue: deque[tuple[int, int, int, int]] = deque(maxlen=MAX_QUEUE_LENGTH)
+        # Node ID, start, end, advice and thread ID. The leader works through them between requests.
+        self.queue: deque[tuple[int, int, int, int, int]] = deque(maxlen=MAX_QUEUE_LENGTH)
+        self.budget = PageBudget()
         self._directory = os.fsencode(directory)
         self._threads = threads
         self._get_path = get_path
         self._idle_seconds = idle_seconds
         self._files: dict[int, OpenFile] = {}
         self._has_closing_thread = False
-        self._lock = threading.Lock()  # Only its holder takes from the queue, and opens or closes files.
+        self._lock = threading.Lock()  # Only its holder takes from the queue, and adds or removes files.
         self._opener: socket.socket | None = None
 
-    def request_pages(self, node_id: int, start: int, end: int) -> None:
-        """Make the kernel request the absent pages of a range that a process is about to touch."""
-        self.queue.appendleft((node_id, start, end, os.POSIX_FADV_WILLNEED))
+    def request_pages(self, node_id: int, start: int, end: int, thread_id: int = 0) -> None:
+        """Make the kernel request the absent pages of a range that a process is about to touch.
+
+        `thread_id` is that of a mapping's reader. Without one, the caller must bound and drop the pages.
+        """
+        self.queue.appendleft((node_id, start, end, os.POSIX_FADV_WILLNEED, thread_id))
         self.advise_next()
+
+    def drop_pages(self, node_id: int, start: int, end: int) -> None:
+        """The kernel keeps the pages that are dirty, or that a process has mapped. An `end` of 0 is EOF."""
+        self.queue.append((node_id, start, end, os.POSIX_FADV_DONTNEED, 0))
 
     def has_handle(self, node_id: int) -> bool:
         file = self._files.get(node_id)
@@ -69,14 +78,18 @@ class Readahead:
         try:
             if not self.queue:
                 return False
-            node_id, start, end, advice = self.queue.popleft()
+            node_id, start, end, advice, thread_id = self.queue.popleft()
             file = self._files.get(node_id) or self._add_file(node_id)
             if file and file.descriptor is not None and self.is_enabled:
                 file.is_used = True
-                if end - start > MAX_ADVICE_BYTES and advice == os.POSIX_FADV_WILLNEED:
-                    self.queue.appendleft((node_id, start + MAX_ADVICE_BYTES, end, advice))
-                    end = start + MAX_ADVICE_BYTES
-                self._threads.run_watched(os.posix_fadvise, file.descriptor, start, end - start, advice)
+                stop = min(start + MAX_RANGE_BYTES, end) if advice == os.POSIX_FADV_WILLNEED else end
+                if thread_id and not self.budget.try_add_range(
+                    node_id, file.descriptor, start, stop, thread_id
+                ):
+                    return True
+                if stop < end:
+                    self.queue.appendleft((node_id, stop, end, advice, thread_id))
+                self._threads.run_watched(os.posix_fadvise, file.descriptor, start, stop - start, advice)
         except (OSError, OperationError, PinchError):
             pass  # Each page is then requested when it is touched, and that request reports the error.
         finally:
@@ -87,11 +100,13 @@ class Readahead:
         self._threads.pass_lead()
         if not self.is_enabled or self._threads.thread_count < 2:
             return None
-        self._has_closing_thread = self._has_closing_thread or try_start_thread(self._close_idle_files)
+        self._has_closing_thread = self._has_closing_thread or try_start_thread(self._maintain_files)
         if not self._has_closing_thread:
             return None
         if len(self._files) >= MAX_OPEN_FILE_COUNT:
-            self._close_file(next(iter(self._files)))
+            self.budget.sweep_event.set()
+            if len(self._files) >= 2 * MAX_OPEN_FILE_COUNT:
+                return None
         path = self._get_path(node_id)  # That of a deleted file is empty.
         file = OpenFile(self._open_path(b"%b/%b" % (self._directory, path)) if path else None)
         self._files[node_id] = file
@@ -125,19 +140,33 @@ class Readahead:
                 socket.send_fds(connection, [b"\0"], [descriptor])
                 os.close(descriptor)
 
-    def _close_idle_files(self) -> None:
+    def _maintain_files(self) -> None:
+        """Sweep the page budget, and close idle files. Only this thread closes a descriptor."""
+        request_short_time_slice()
+        check_time = time.monotonic() + self._idle_seconds
         while True:
-            time.sleep(self._idle_seconds)
-            with self._lock:
-                for node_id, file in list(self._files.items()):
-                    if not file.is_used:
-                        self._close_file(node_id)
-                    file.is_used = False
-                if not self._files:
-                    self._has_closing_thread = False
-                    return
+            self.budget.sweep_event.wait(max(check_time - time.monotonic(), 0))
+            self.budget.sweep_event.clear()
+            closed_files = {}
+            if (is_idle_check := time.monotonic() >= check_time) or len(self._files) >= MAX_OPEN_FILE_COUNT:
+                with self._lock:
+                    closed_files = self._remove_files(is_idle_check)
+                    if not self._files and not closed_files:
+                        self._has_closing_thread = False
+                        return
+            self.budget.sweep_ranges({file.descriptor for file in closed_files.values()})
+            for file in closed_files.values():
+                if file.descriptor is not None:
+                    with contextlib.suppress(OSError):  # The mount has been disconnected.
+                        os.close(file.descriptor)
+            if is_idle_check:
+                check_time = time.monotonic() + self._idle_seconds
 
-    def _close_file(self, node_id: int) -> None:
-        if (descriptor := self._files.pop(node_id).descriptor) is not None:
-            with contextlib.suppress(OSError):  # The mount has been disconnected.
-                os.close(descriptor)
+    def _remove_files(self, is_idle_check: bool) -> dict[int, OpenFile]:
+        """Remove the oldest files beyond half of the limit, or those that have been idle."""
+        node_ids = list(self._files)[: -MAX_OPEN_FILE_COUNT // 2]
+        if is_idle_check:
+            node_ids = [node_id for node_id, file in self._files.items() if not file.is_used]
+            for file in self._files.values():
+                file.is_used = False
+        return {node_id: self._files.pop(node_id) for node_id in node_ids}

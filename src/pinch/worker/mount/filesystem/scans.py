@@ -4,7 +4,6 @@ The kernel fixes direct I/O for a handle at OPEN, so the choice follows the read
 A short file is stored in the page cache at once. A long one has one window there, which moves at each miss.
 """
 
-import os
 from dataclasses import dataclass
 
 from pinch.model.manifest import File
@@ -189,8 +188,7 @@ class Scans:
         if len(windows) == 2 and windows[0].stop == windows[1].start:
             windows = [range(windows[0].start, windows[1].stop)]
         for window in windows:
-            end = kernel.round_up_to_page(window.stop)
-            self._readahead.queue.append((node_id, window.start, end, os.POSIX_FADV_DONTNEED))
+            self._readahead.drop_pages(node_id, window.start, kernel.round_up_to_page(window.stop))
 
     def _get_kind(self, node_id: int, size: int) -> FileKind:
         key = self._files.get_suffix_hash(node_id), size <= MAX_WINDOW_BYTES
