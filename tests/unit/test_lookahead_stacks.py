@@ -82,7 +82,7 @@ def test_iterator_of_a_malformed_type_is_not_read(monkeypatch):
         assert len(addresses) < 100
         return load_word(self, address)
 
-    monkeypatch.setattr(stacks, "list_roots", lambda memory: [ctypes.addressof(fake_object)])
+    monkeypatch.setattr(stacks, "iterate_thread_roots", lambda memory: [[ctypes.addressof(fake_object)]])
     monkeypatch.setattr(ProcessMemory, "load_word", load_counted_word)
     assert stacks.get_object_layout(memory, ctypes.addressof(fake_object)).is_iterator
     assert stacks.read_loop_indexes(memory)[0] == {}

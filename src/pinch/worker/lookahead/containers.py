@@ -8,6 +8,7 @@ import functools
 import itertools
 import re
 from collections.abc import Callable, Hashable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -40,12 +41,30 @@ OWN_SAMPLE_COUNT = 11  # Of records, so that a field with two values has both.
 MAX_COLUMN_COUNT = 16
 MAX_ITEM_BYTES = 2048
 MAX_RECORD_BYTES = 128
+ARRAY_RANK, MAX_RANK = 24, 8  # The first is the offset of `nd` in PyArrayObject.
 DESCRIPTOR_CODES = 24  # The offset in PyArray_Descr of its kind, type and byte order characters.
 INTEGER_CODES, FLOAT_CODES = "hHiIlLqQ", "fd"
 DIGIT = re.compile(rb"\d")
 
 IterateColumns = Callable[[Sequence], Iterator[Sequence]]
 Objects = range | list[int]  # A segment that is scanned for headers, or the addresses of known objects.
+Axis = tuple[int, int]  # A size and a stride.
+
+
+class ArrayHeader(NamedTuple):
+    data_address: int
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+    dtype: np.dtype[Any]  # That of a string or a record has no size.
+    base_address: int  # Of the object that owns the data, or 0.
+
+    @property
+    def axes(self) -> list[Axis]:
+        return list(zip(self.shape, self.strides, strict=True))
+
+    @property
+    def item_bytes(self) -> int:
+        return self.dtype.itemsize or min(map(abs, self.strides))
 
 
 def iterate_containers(
@@ -136,19 +155,36 @@ def find_headers(words: Array, min_length: int) -> Array:
     return headers
 
 
-def iterate_array_columns(
-    memory: ProcessMemory, address: int, header: list[int], min_length: int
-) -> Iterator[Sequence]:
-    _, _, data, rank, dimensions, strides, _, descriptor = header
-    axes = [
-        (
-            memory.load_word(dimensions + offset),
-            int(np.uint64(memory.load_word(strides + offset)).view(np.int64)),
-        )
-        for offset in range(0, rank * WORD_BYTES, WORD_BYTES)
-    ]
+def read_array_header(memory: ProcessMemory, address: int) -> ArrayHeader | None:
+    """Return None unless a live NumPy array with at least one axis is at `address`."""
+    if not 0 < memory.load_word(address) < MAX_REFERENCE_COUNT:
+        return None
+    if not 0 < memory.load_word(address + ARRAY_RANK) <= MAX_RANK:
+        return None
+    return decode_array_header(
+        memory, [memory.load_word(address + offset) for offset in HEADER_OFFSETS.tolist()]
+    )
+
+
+def decode_array_header(memory: ProcessMemory, words: list[int]) -> ArrayHeader | None:
+    _, _, data, rank, dimensions, strides, base, descriptor = words
+    if strides - dimensions != rank * WORD_BYTES:
+        return None
+    numbers = memory.read_bytes(dimensions, 2 * rank * WORD_BYTES).view(np.int64).tolist()
     code, byte_order = map(chr, memory.load_word(descriptor + DESCRIPTOR_CODES).to_bytes(8, "little")[1:3])
-    if rank == 1:
+    if code not in np.typecodes["All"]:
+        return None
+    dtype = np.dtype(">" * (byte_order == ">") + code)
+    return ArrayHeader(data, tuple(numbers[:rank]), tuple(numbers[rank:]), dtype, base)
+
+
+def iterate_array_columns(
+    memory: ProcessMemory, address: int, words: list[int], min_length: int
+) -> Iterator[Sequence]:
+    if not (header := decode_array_header(memory, words)):
+        return
+    data, code, axes = header.data_address, header.dtype.char, header.axes
+    if len(axes) == 1:
         columns = [(data, *axes[0])]
     else:
         (row_count, row_stride), (column_count, column_stride) = sorted(axes, reverse=True)
@@ -161,7 +197,7 @@ def iterate_array_columns(
             continue
         sequence = Sequence(memory, start, stride, Encoding(POINTER), range(length), address)
         if code in INTEGER_CODES + FLOAT_CODES:
-            sequence = sequence._replace(encoding=Encoding(np.dtype(">" * (byte_order == ">") + code).str))
+            sequence = sequence._replace(encoding=Encoding(header.dtype.str))
             yield from [sequence] if has_positions(sequence) else ()
         elif code == "?" and length >= MIN_MASK_LENGTH:
             yield from iterate_selections(sequence._replace(encoding=Encoding("?")))

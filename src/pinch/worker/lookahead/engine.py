@@ -19,6 +19,7 @@ from pinch.worker.lookahead.containers import MIN_LENGTH
 from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.files import FileSpace, PageSource, RankSpace
 from pinch.worker.lookahead.forecast_filter import ForecastFilter
+from pinch.worker.lookahead.gathers import Gathers
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
 from pinch.worker.lookahead.loops import list_loop_sequences
 from pinch.worker.lookahead.members import find_member_index
@@ -122,6 +123,7 @@ class Lookahead:
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
         self._budget = SearchBudget()
         self._filter = ForecastFilter()
+        self._gathers = Gathers(processes)
         self._near_objects: list[int] = []  # To the frames of the process that has missed last.
 
     @property
@@ -142,13 +144,15 @@ class Lookahead:
 
     def filter_reads(self, reads: list[Read]) -> list[Read]:
         """Follow the reads that were forecast, and return the others, for `add_reads`."""
+        get_cached_page.cache_clear()
+        with contextlib.suppress(*self.ignored_errors):
+            reads = self._gathers.filter_reads(reads)
         return self._filter.filter_reads(reads, self._changed_tracks)
 
     def add_reads(
         self, reads: list[Read], locations: list[tuple[Read, Location]], miss_seconds: float
     ) -> None:
         """`locations` are what `reads` touch in arrays. `miss_seconds` is the cost of one miss."""
-        get_cached_page.cache_clear()
         self._add_visits(self._locator.locate_reads(reads, locations))
         if (item := self._unconfirmed_cursor) and item[0].step_count > item[1]:
             self._unconfirmed_cursor = None
@@ -199,6 +203,7 @@ class Lookahead:
         self._budget.charge_time(self._get_cpu_seconds() - start_time)
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
+        yield from self._gathers.take_forecasts()
         changed_tracks, self._changed_tracks = self._changed_tracks, {}
         for track in changed_tracks:
             with self._guard_space(track.history.space):
@@ -207,6 +212,10 @@ class Lookahead:
                 for forecast in track.iterate_forecasts():
                     self._changed_tracks[track] = None  # The forecast may not have reached its horizon.
                     yield forecast
+        misses = (track.miss for track in self._missed_tracks if track.needs_cursor)
+        with contextlib.suppress(*self.ignored_errors):
+            self._gathers.start_gathers({miss.stream for miss in misses if miss})
+        yield from self._gathers.take_forecasts()
 
     @contextlib.contextmanager
     def _guard_space(self, space: Space) -> Iterator[None]:
@@ -257,7 +266,7 @@ class Lookahead:
             self._budget.add_new_kind()
         if any(track.spans_files for track in self._missed_tracks if track.needs_cursor):
             tracks = [track for track in tracks if track.spans_files]
-        if not (tracks and self._budget.start_check()):
+        if not (tracks and self._budget.checks.start_check()):
             return
         for pid in {track.miss.pid for track in tracks if track.miss}:
             if not (memory := self._processes.get_memory(pid)):

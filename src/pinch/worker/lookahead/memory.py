@@ -5,6 +5,7 @@ would swap it in, or read a file on the process's behalf.
 """
 
 import functools
+import itertools
 import mmap
 import os
 import re
@@ -12,6 +13,7 @@ import struct
 import weakref
 from bisect import bisect_right
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -26,9 +28,17 @@ MIN_ADDRESS, MAX_ADDRESS = 1 << 16, 1 << 48
 # Bits 63 to 61 of an entry in /proc/PID/pagemap are: present, swapped, and file-backed or shared.
 PAGE_STATE_SHIFT, RESIDENT_ANONYMOUS = 61, 0b100
 CACHED_PAGE_COUNT = 256
+PAGE_TABLE_LENGTH = 512
 # The entry of a device's page looks like an anonymous one's, and reading a register can have side effects.
 DEVICE_PATH = re.compile(rb"/dev/(?!shm/)|/sys/|anon_inode:|/dmabuf:")
 INTERPRETER_PATH = re.compile(rb"/(lib)?python3[^/]*$")
+
+
+class FileMapping(NamedTuple):
+    start: int
+    stop: int
+    origin: int  # The address that the file's offset 0 would have.
+    path: bytes
 
 
 class ProcessMemory:
@@ -55,6 +65,18 @@ class ProcessMemory:
         """Return the static data of CPython. The pages of it that have been written are anonymous."""
         return [region for region, path in self._read_mappings() if INTERPRETER_PATH.search(path)]
 
+    def list_file_mappings(self, path: bytes) -> list[FileMapping]:
+        """Return the mappings under the directory in which a mapped file has the relative `path`."""
+        lines = read_process_file(self.pid, "maps").splitlines()
+        if not (line := next((line for line in lines if line.endswith(b"/" + path)), None)):
+            return []
+        root, mappings = line.split(maxsplit=5)[5].removesuffix(path), []
+        for line in (line for line in lines if root in line):
+            addresses, _, offset, _, _, full_path = line.split(maxsplit=5)
+            start, stop = (int(address, 16) for address in addresses.split(b"-"))
+            mappings.append(FileMapping(start, stop, start - int(offset, 16), full_path.removeprefix(root)))
+        return mappings
+
     def _read_mappings(self) -> list[tuple[range, bytes]]:
         """Return the private, writable mappings with the paths of their files, and note those of devices."""
         lines = read_process_file(self.pid, "maps").splitlines()
@@ -74,13 +96,28 @@ class ProcessMemory:
 
     def get_residency(self, address: int, page_count: int) -> Array:
         """Return whether each page from the one at `address` on is resident and anonymous."""
-        entries = np.zeros(page_count, np.uint64)
-        os.preadv(self._pagemap_descriptor, [entries.data], address // PAGE_BYTES * WORD_BYTES)
-        is_resident: Array = entries >> np.uint64(PAGE_STATE_SHIFT) == RESIDENT_ANONYMOUS
+        is_resident: Array = self._read_page_states(address // PAGE_BYTES, page_count) == RESIDENT_ANONYMOUS
         if self._device_bounds:
             addresses = address + PAGE_BYTES * np.arange(page_count)
             is_resident &= np.searchsorted(self._device_bounds, addresses, "right") % 2 == 0
         return is_resident
+
+    def mark_present_pages(self, addresses: Array) -> Array:
+        """Return whether the process can read each of `addresses` without a page fault."""
+        pages = addresses // PAGE_BYTES
+        order, states = pages.argsort(), np.zeros(len(pages), np.uint64)
+        starts = np.flatnonzero(mark_changes(pages[order] // PAGE_TABLE_LENGTH)).tolist()
+        for start, stop in itertools.pairwise([*starts, len(pages)]):
+            group = pages[order[start:stop]]
+            first, last = int(group[0]), int(group[-1])
+            states[order[start:stop]] = self._read_page_states(first, last + 1 - first)[group - first]
+        is_present: Array = states >= RESIDENT_ANONYMOUS
+        return is_present
+
+    def _read_page_states(self, page_index: int, page_count: int) -> Array:
+        entries = np.zeros(page_count, np.uint64)
+        os.preadv(self._pagemap_descriptor, [entries.data], page_index * WORD_BYTES)
+        return entries >> np.uint64(PAGE_STATE_SHIFT)
 
     def read_bytes(self, address: int, length: int) -> Array:
         start = address - address % PAGE_BYTES

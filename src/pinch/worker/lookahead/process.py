@@ -71,11 +71,14 @@ def serve_agent() -> None:
             next_trim_time = time.monotonic() + TRIM_INTERVAL_SECONDS
         if select.select([incoming_reads], [], [], 0 if has_work else None)[0]:
             miss_seconds, rows, misses = receive_frame(incoming_reads)[0]
-            reads = lookahead.filter_reads(list(map(Read._make, rows)))
-            locations = inference.add_reads(reads)
+            reads = list(map(Read._make, rows))
             if scope:
                 with contextlib.suppress(Exception):
                     processes.add_misses(misses)
+                reads = lookahead.filter_reads(reads)
+            locations = inference.add_reads(reads)
+            if scope:
+                with contextlib.suppress(Exception):
                     lookahead.add_reads(reads, locations, miss_seconds)
             os.write(READS_DESCRIPTOR, b"\0")
         lookahead.advance_search()

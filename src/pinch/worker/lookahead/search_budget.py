@@ -26,13 +26,30 @@ FIRST_PASS_COUNTS_WITH_STACKS = dict(zip(PassKind, (0, 16, 6, 20), strict=True))
 INTERVAL_MULTIPLES = dict(zip(PassKind, (1, 1, 2, 8), strict=True))
 
 
+class CheckBackoff:
+    """Admits the first checks after a reset, and then checks at growing intervals."""
+
+    def __init__(self) -> None:
+        self._check_count = self._skipped_count = 0
+
+    def start_check(self) -> bool:
+        self._skipped_count += 1
+        if self._skipped_count <= min((self._check_count // EAGER_CHECK_COUNT) ** 2, MAX_CHECK_INTERVAL):
+            return False
+        self._check_count, self._skipped_count = self._check_count + 1, 0
+        return True
+
+    def reset(self) -> None:
+        self._check_count = 0
+
+
 class SearchBudget:
     def __init__(self) -> None:
         self.has_stacks = False  # The process that has missed last has the stacks of CPython.
         self._credit_seconds = self._failed_seconds = 0.0
         self._miss_count = 0  # Missed steps without a cursor, since the last reset.
         self._next_pass_counts: dict[PassKind, int] = {}
-        self._check_count = self._skipped_check_count = 0
+        self.checks = CheckBackoff()  # Of a missed step against the sequences that are already known.
 
     @property
     def has_credit(self) -> bool:
@@ -78,16 +95,6 @@ class SearchBudget:
         interval = min(self._miss_count**2 // 4 + 4, MAX_PASS_INTERVAL)
         self._next_pass_counts[kind] = self._miss_count + INTERVAL_MULTIPLES[kind] * interval
 
-    def start_check(self) -> bool:
-        """Return whether to look for a missed step in the sequences that are already known."""
-        self._skipped_check_count += 1
-        if self._skipped_check_count <= min(
-            (self._check_count // EAGER_CHECK_COUNT) ** 2, MAX_CHECK_INTERVAL
-        ):
-            return False
-        self._check_count, self._skipped_check_count = self._check_count + 1, 0
-        return True
-
     def _get_share(self) -> float:
         failure_seconds = FAILURE_SECONDS_WITH_STACKS if self.has_stacks else FAILURE_SECONDS
         return 1 / (1 + (self._failed_seconds / failure_seconds) ** 4)
@@ -96,5 +103,6 @@ class SearchBudget:
         self._credit_seconds = min(self._credit_seconds + seconds, MAX_CREDIT_SECONDS)
 
     def _reset_passes(self) -> None:
-        self._miss_count = self._check_count = 0
+        self._miss_count = 0
+        self.checks.reset()
         self._next_pass_counts.clear()

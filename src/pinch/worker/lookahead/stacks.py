@@ -16,6 +16,7 @@ from pinch.worker.lookahead.objects import (
     HAS_GC,
     HAS_MANAGED_DICT,
     MA_KEYS,
+    MAX_INTEGER,
     MAX_OBJECT_BYTES,
     MAX_REFERENCE_COUNT,
     OB_ITEM,
@@ -121,24 +122,31 @@ def iterate_thread_stacks(memory: ProcessMemory) -> Iterator[int]:
             return
 
 
-def list_roots(memory: ProcessMemory) -> list[int]:
-    roots = []
+def iterate_thread_roots(memory: ProcessMemory) -> Iterator[list[int]]:
+    """Yield the pointers in each thread's frames. Those of the innermost frame are last."""
     for stack in itertools.islice(iterate_thread_stacks(memory), MAX_THREAD_COUNT):
+        roots: list[int] = []
         chunk, top = memory.load_word(stack), memory.load_word(stack + WORD_BYTES)
         for _ in range(MAX_CHUNK_COUNT):
             if 0 < top - chunk <= CHUNK_BYTES:
-                roots += memory.load_pointers(range(chunk + CHUNK_DATA, top, WORD_BYTES))
+                roots[:0] = memory.load_pointers(range(chunk + CHUNK_DATA, top, WORD_BYTES))
             chunk = memory.load_word(chunk)
             top = chunk + CHUNK_DATA + WORD_BYTES * memory.load_word(chunk + CHUNK_TOP) if chunk else 0
-    return roots
+        yield roots
+
+
+def list_item_addresses(memory: ProcessMemory, address: int) -> range:
+    """Return the addresses of the pointers in a list or a tuple, and none for another object."""
+    if not (layout := get_object_layout(memory, address)) or layout.kind not in (Kind.LIST, Kind.TUPLE):
+        return range(0)
+    start = address + layout.size if layout.kind is Kind.TUPLE else memory.load_word(address + OB_ITEM)
+    return range(start, start + memory.load_word(address + OB_SIZE) % MAX_INTEGER * WORD_BYTES, WORD_BYTES)
 
 
 def list_references(memory: ProcessMemory, address: int, layout: Layout) -> list[int]:
     if layout.kind in (Kind.TUPLE, Kind.LIST):
-        start = address + layout.size if layout.kind is Kind.TUPLE else memory.load_word(address + OB_ITEM)
-        count = memory.load_word(address + OB_SIZE)
-        items = range(start, start + count * WORD_BYTES, WORD_BYTES)
-        return memory.load_pointers(items) if count <= MAX_ITEM_COUNT else []
+        items = list_item_addresses(memory, address)
+        return memory.load_pointers(items) if len(items) <= MAX_ITEM_COUNT else []
     if layout.kind is Kind.DICT:
         _, values = list_dictionary_columns(memory, memory.load_word(address + MA_KEYS))
         references = memory.load_pointers(values[-MAX_ENTRY_COUNT:])
@@ -160,7 +168,7 @@ def iterate_objects(memory: ProcessMemory, follows_only_iterators: bool) -> Iter
 
     pandas iterates over an array's built-in method `item`.
     """
-    addresses = list(dict.fromkeys(list_roots(memory)))
+    addresses = list(dict.fromkeys(itertools.chain.from_iterable(iterate_thread_roots(memory))))
     visited = set(addresses)
     for depth in range(MAX_DEPTH):
         references = []
