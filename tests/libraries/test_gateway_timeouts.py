@@ -22,7 +22,7 @@ METADATA = {
 FILES = {
     "array/.zarray": json.dumps(METADATA | {"compressor": None, "filters": None}).encode(),
     "array/0": create_random_bytes(SIZE, 1),
-    **{f"array/other-{power}": create_random_bytes(1 << power, power) for power in range(10, 23)},
+    **{f"plain/{power}": create_random_bytes(1 << power, power) for power in range(10, 24)},
 }
 CODE = (ANALYSIS_DIRECTORY / "gateway_timeouts.py").read_text()
 
@@ -65,6 +65,10 @@ def test_retry_with_the_id_of_its_call_passes(start_case, tmp_path):
     agent.resume()
     assert line == "timeout\n"
     analysis.finish(0, "\n")
+
+
+def test_chunk_of_zarr_2_must_be_read_to_its_end(start_case, tmp_path):
+    assert "has abandoned `GET" in start_case("unread-chunk", "{http}", tmp_path).finish(69).stderr
 
 
 def test_client_may_read_only_the_headers(start_case, tmp_path):

@@ -56,9 +56,17 @@ def read_headers():
     import remfile
 
     file_system = fsspec.filesystem("http")
-    for path in file_system.ls(f"{url}/array", detail=False):
+    file_system.cat_file(f"{url}/array/.zarray")
+    for path in file_system.ls(f"{url}/plain", detail=False):
         assert file_system.exists(path) and not file_system.isdir(path)
         assert remfile.File(path).length == file_system.size(path)
+
+
+def leave_chunk_unread():
+    """This is what the gateway sees of a timeout that expires as the data arrives."""
+    file_system = fsspec.filesystem("http")
+    file_system.cat_file(f"{url}/array/.zarray")
+    file_system.exists(f"{url}/array/0")
 
 
 def open_remfile():
@@ -74,6 +82,7 @@ CASES = {
     "separate-read": lambda: read_zarr(1.5, is_repeated=True),
     "retry": retry_boto3,
     "headers": read_headers,
+    "unread-chunk": leave_chunk_unread,
     "remfile": open_remfile,
 }
 CASES[case]()

@@ -42,6 +42,8 @@ class Exchange:
         self.response: web.StreamResponse | None = None  # Set once its headers may have been sent.
         self.common_headers: dict[str, str] = {}
         self.awaited_data = "the manifest or the gateway"  # For a message.
+        # Whether its client has no other reason than an error to leave data unread.
+        self.needs_all = request.method != "GET" or has_closed_range(request)
         self._reader = reader
         self._handle_read_failure = handle_read_failure
         self._transport = request.transport
@@ -65,12 +67,11 @@ class Exchange:
         if self.response is None:
             return True
         state, written_bytes = get_connection_state(self._transport), self.request.writer.output_size
-        needs_all = self.request.method != "GET" or has_closed_range(self.request)
         if state.received_bytes == self._initial_state.received_bytes:  # There is no FIN.
-            return needs_all and not state.is_open
+            return self.needs_all and not state.is_open
         read_bytes = state.acknowledged_bytes - self._initial_state.acknowledged_bytes
         if 0 < read_bytes < (self._first_write_bytes or written_bytes):  # Its FIN has crossed that write.
-            return needs_all
+            return self.needs_all
         return read_bytes < written_bytes or not self._has_all_data
 
     async def query_manifest(self, function: Callable[[], Result]) -> Result:

@@ -12,6 +12,7 @@ import uvloop
 from aiohttp import web
 
 from pinch.common.errors import PinchError, UnavailableError
+from pinch.model.manifest import File
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway.connections import find_client_uid
 from pinch.worker.gateway.endpoint import Endpoint
@@ -20,6 +21,7 @@ from pinch.worker.gateway.server import Gateway
 
 HEARTBEAT_SECONDS = 0.5  # For the launcher's hang detector.
 CACHED_CONNECTION_COUNT = 64
+ZARR_2_METADATA_NAMES = (".zarray", ".zmetadata")
 DRAIN_TIMEOUT_SECONDS = 2  # A process outside the run may keep connecting.
 DRAIN_ITERATION_COUNT = 8  # More than the event loop needs from an accept to the request's handler.
 
@@ -31,6 +33,7 @@ class RunGateway(Gateway):
         self._find_client_uid = functools.lru_cache(CACHED_CONNECTION_COUNT)(find_client_uid)
         self._latest_exchanges: dict[web.RequestHandler, Exchange] = {}  # Of each open connection.
         self._last_attempts: dict[object, Exchange] = {}  # Of each call that is open or was abandoned.
+        self._zarr_directories: set[str] = set()  # The URL paths whose Zarr 2 metadata was requested.
 
     def _record_failure(self, error: PinchError) -> None:
         with contextlib.suppress(PinchError):  # The run has failed or ended already, or has lost its agent.
@@ -56,6 +59,17 @@ class RunGateway(Gateway):
             self._forget_attempt(previous)
         self._latest_exchanges[exchange.request.protocol] = exchange
         self._last_attempts[get_call_key(exchange)] = exchange
+
+    async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
+        """A total timeout can expire while data is unread, and Zarr 2 reads its chunks without a range."""
+        directory, _, name = exchange.request.path.rpartition("/")
+        if name in ZARR_2_METADATA_NAMES:
+            self._zarr_directories.add(directory)
+        elif self._zarr_directories and not name.startswith("."):
+            while directory and directory not in self._zarr_directories:
+                directory = directory.rpartition("/")[0]
+            exchange.needs_all |= bool(directory)
+        await super()._send_file(exchange, file, has_ranges)
 
     def _end_connection(self, connection: web.RequestHandler) -> None:
         if (exchange := self._latest_exchanges.pop(connection, None)) and not exchange.is_abandoned():
