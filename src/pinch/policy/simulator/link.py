@@ -1,5 +1,6 @@
 """A model of the network: a round trip, a queue at each storage node, and the worker's shared link."""
 
+import functools
 import random
 from typing import NamedTuple
 
@@ -22,6 +23,11 @@ PROFILES = {
 }
 
 
+@functools.lru_cache(4096)
+def choose_replicas(chunk_id: int) -> list[int]:
+    return random.Random(chunk_id).sample(range(STORAGE_NODE_COUNT), 2)
+
+
 class Link:
     """Connections are always warm, and nothing is lost."""
 
@@ -32,8 +38,7 @@ class Link:
 
     def send_block(self, key: int, now: float) -> float:
         """Request a block from its less busy replica, and return the time at which it arrives."""
-        replicas = random.Random(key // BLOCKS_PER_CHUNK).sample(range(STORAGE_NODE_COUNT), 2)
-        node = min(replicas, key=self._node_free_times.__getitem__)
+        node = min(choose_replicas(key // BLOCKS_PER_CHUNK), key=self._node_free_times.__getitem__)
         sent = self._node_free_times[node] = (
             max(self._node_free_times[node], now) + BLOCK_BYTES / NODE_BYTES_PER_SECOND
         )
