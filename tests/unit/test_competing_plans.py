@@ -1,5 +1,6 @@
 """On a small worker, the plan that explains the reads gets the slots and the link."""
 
+import itertools
 import random
 
 from pinch.model.access import get_block_keys
@@ -8,7 +9,7 @@ from pinch.policy.scheduler.budget import divide_budget
 from pinch.policy.scheduler.plan import Prediction
 from pinch.policy.simulator.link import PROFILES
 from pinch.policy.simulator.simulation import Simulation
-from pinch.policy.simulator.workload import Read, create_manifest
+from pinch.policy.simulator.workload import Read, create_manifest, split_reads
 
 KIB, MIB = 1 << 10, 1 << 20
 CHUNK_PATHS = [[b"volume/c/%d/%d" % (row, column) for column in range(14)] for row in range(100)]
@@ -79,3 +80,48 @@ def test_entries_that_the_only_follower_has_skipped_do_not_wait_for_other_thread
 def test_data_that_follows_a_header_is_fetched_with_it():
     reads = [Read(b"a.bin", 0, 4 * KIB, 0), Read(b"a.bin", 4 * KIB, MIB, 0.02)]
     assert create_simulation().run(reads).miss_count == 1
+
+
+def run_pool(simulation, tasks, seconds_per_mib):
+    """Four readers take `tasks`, which are lists of (offset, length), from a queue."""
+    queue = iter(tasks)
+
+    def iterate_reads(stream):
+        for offset, length in itertools.chain.from_iterable(queue):
+            read = Read(b"a.bin", offset, length, seconds_per_mib * (1 + stream / 10) * length / MIB, stream)
+            yield from split_reads([read], MIB)
+
+    return simulation.run_readers([iterate_reads(stream) for stream in range(4)])
+
+
+def test_scans_of_a_pool_refute_a_trace_of_their_blocks_in_another_order():
+    generator = random.Random(0)
+    passes = [
+        [(offset, 60 * KIB) for offset in sorted(generator.sample(range(199 * MIB), 200))] for _ in range(12)
+    ]
+    scans = [[(start + n * MIB, MIB) for n in range(50)] for start in range(0, 200 * MIB, 50 * MIB)]
+    simulation = create_simulation(run_pool(create_simulation(), passes, 0.1))
+    result = run_pool(simulation, scans, 0.03)
+    assert result.miss_count < 2 * run_pool(create_simulation(), scans, 0.03).miss_count
+
+
+def test_pool_that_reads_consecutive_ranges_has_one_scan_with_most_slots():
+    simulation = create_simulation()
+    run_pool(simulation, [[(offset, 6 * MIB)] for offset in range(0, 240 * MIB, 6 * MIB)], 0.03)
+    scans = [plan for plan in simulation.scheduler.plans if plan.prediction.priority == Priority.RUN_LENGTH]
+    assert len(scans) == 1
+    assert scans[0].pinned_count > simulation.scheduler.cache.slot_count / 3
+
+
+def test_plans_that_match_the_same_reads_do_not_divide_the_slots():
+    simulation, file = create_simulation(), MANIFEST.find_file(b"a.bin")
+    scheduler = simulation.scheduler
+    for stream in range(4):
+        scheduler.record_read(stream, get_block_keys(file.ordinal, (100 + stream) * MIB, 1))
+    for _ in range(4):
+        scheduler.start_plan(Prediction("scan", Priority.SHIFT, iter([(file, 0, 80 * MIB)]), 400), 0)
+    blocks = scheduler.record_read(0, get_block_keys(file.ordinal, 0, 1))
+    for plan in scheduler.plans:
+        scheduler.match_plan(plan, blocks, 0)
+    scheduler.take_instructions()
+    assert max(plan.pinned_count for plan in scheduler.plans) > 0.6 * scheduler.cache.slot_count

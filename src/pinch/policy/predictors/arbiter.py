@@ -10,6 +10,7 @@ from pinch.policy.predictors.base import Observation, Priority, Retention
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import MAX_KIND_COUNT, get_target_key
 from pinch.policy.predictors.price import get_link_price, get_spare_price
+from pinch.policy.predictors.run_length import is_proven_scan
 from pinch.policy.predictors.streaks import MIN_STREAK, Streaks
 from pinch.policy.scheduler.plan import (
     CREDIT_PER_USED_BLOCK,
@@ -19,7 +20,7 @@ from pinch.policy.scheduler.plan import (
     Prediction,
 )
 from pinch.policy.scheduler.scheduler import Scheduler
-from pinch.policy.scheduler.tracker import NewBlocks
+from pinch.policy.scheduler.tracker import MATCH_SLACK_BLOCKS, NewBlocks
 
 MIN_FORECAST_ACCURACY = 0.5
 MIN_EXCLUSIVE_COVERAGE = 0.9
@@ -75,6 +76,7 @@ class Arbiter:
         best, best_wasted_count, best_streak = None, 0, 0  # The most accurate plan that the reader follows.
         is_replayed = False  # A trace names half of the read's uncached blocks.
         named = scheduler.find_plans(blocks.masks)
+        refuted_plans = find_refuted_replays(named, blocks, scheduler.stream_count)
         for plan, streak in self._streaks.select_plans(
             access, named, blocks.uncached_count > 0, run_read_count
         ):
@@ -86,6 +88,8 @@ class Arbiter:
                     scheduler.cancel_plan(plan)
             elif (match := scheduler.match_plan(plan, blocks, access.time)) is not None:
                 used_count, wasted_count, cached_balance = match
+                if plan in refuted_plans:
+                    used_count, wasted_count = 0, wasted_count + used_count
                 is_followed = streak >= MIN_STREAK and used_count and plan.has_explained_read
                 if is_followed and (best is None or plan.accuracy > best.accuracy):
                     best, best_wasted_count, best_streak = plan, wasted_count, streak
@@ -247,6 +251,28 @@ def is_reliable(plan: Plan) -> bool:
     return plan.has_explained_read and plan.credit > 0 and (is_guess or is_ahead)
 
 
+def find_refuted_replays(plans: list[Plan], blocks: NewBlocks, stream_count: int) -> list[Plan]:
+    """Return the replays that expect less than half of a read's uncached blocks near their windows.
+
+    A scan confirms every entry of a sparser trace, and of one that has the same blocks in another order.
+    """
+    refuted_plans = []
+    for plan in plans if blocks.uncached_count else ():
+        if plan.prediction.priority == Priority.REPLAY:
+            limit = max(plan.frontier, plan.head) + MATCH_SLACK_BLOCKS * stream_count
+            expected_count = sum(
+                mask.bit_count()
+                for item in blocks.uncached_masks.items()
+                for position, mask in plan.find_positions(*item)
+                if position < limit
+            )
+            if 2 * expected_count < blocks.uncached_count:
+                refuted_plans.append(plan)
+            elif plan.prediction.stream is not None and plan.accuracy > TRUSTED_ACCURACY:
+                return []  # A reader that follows one recorded stream may be far ahead of the others.
+    return refuted_plans
+
+
 def is_wide_guess(plan: Plan) -> bool:
     return plan.accuracy < MIN_ECONOMICAL_ACCURACY and plan.prediction.priority != Priority.LOOKAHEAD
 
@@ -263,4 +289,6 @@ def is_redundant(guess: Prediction, plan: Plan, coverage: float) -> bool:
     other = plan.prediction
     if other.priority <= Priority.LOOKAHEAD:
         return guess.priority > Priority.LOOKAHEAD and coverage > MIN_EXCLUSIVE_COVERAGE
+    if guess.priority == Priority.RUN_LENGTH:
+        return is_proven_scan(plan)
     return guess.source == other.source and guess.priority == Priority.DENSITY

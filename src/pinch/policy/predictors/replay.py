@@ -23,6 +23,7 @@ from pinch.policy.predictors.backoff import Backoff
 from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
 from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
+from pinch.policy.predictors.run_length import is_proven_scan
 from pinch.policy.predictors.traces import LIVE_RUN_ID, Position
 from pinch.policy.scheduler.plan import TRUSTED_ACCURACY, Plan, Prediction
 from pinch.policy.scheduler.streams import MAX_STREAM_COUNT
@@ -113,7 +114,7 @@ class ReplayPredictor:
             if read.is_absent or (history.stream_count > 1 and not is_unfollowed):
                 reader.searches.record_success()
             if (is_lost or is_unfollowed) and reader.searches.admit_attempt():
-                yield from self._align(access, reader, is_lost)
+                yield from self._align(read, reader, is_lost)
         self.record_read(access)
 
     def record_source(self, plans: list[Plan]) -> None:
@@ -137,9 +138,11 @@ class ReplayPredictor:
                 reads.append((access.file.path, access.offset - access.offset % BLOCK_BYTES))
             self._read_starts.append((traces.closed_segment_count, len(traces.open_segment)))
 
-    def _align(self, access: Access, reader: Reader, is_lost: bool) -> Proposals:
+    def _align(self, read: Observation, reader: Reader, is_lost: bool) -> Proposals:
         """Follow the recorded stream whose reads `reader` has made, and if `is_lost`, all streams."""
-        occurrences = list(self._find_occurrences(access))
+        access, occurrences = read.access, list(self._find_occurrences(read.access))
+        if any(map(is_proven_scan, read.plans)):  # It would confirm any other command's trace of its file.
+            occurrences = [item for item in occurrences if item[1].run_id in self._same_command_run_ids]
         stream_prediction = self._follow_stream(access, reader, occurrences)
         if stream_prediction is not None:
             yield stream_prediction

@@ -3,7 +3,7 @@
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.policy.predictors.base import MAX_INITIAL_BLOCKS, Observation, Priority, Proposals
 from pinch.policy.predictors.history import History, Run
-from pinch.policy.scheduler.plan import Prediction
+from pinch.policy.scheduler.plan import Plan, Prediction
 
 MIN_PROBABILITY = 0.3
 MIN_READAHEAD_BLOCKS = 4
@@ -14,6 +14,12 @@ SPLIT_READ_BYTES = (1 << 20) - 4096
 def is_start_of_whole_read(offset: int, length: int, file_size: int) -> bool:
     """Whether a request is probably the first piece of a read of a whole file, such as a Zarr chunk."""
     return offset == 0 and SPLIT_READ_BYTES <= length < file_size <= 2 * CHUNK_BYTES
+
+
+def is_proven_scan(plan: Plan) -> bool:
+    """Whether `plan` held its last read, and covers the rest of that file."""
+    is_scan = plan.prediction.priority == Priority.RUN_LENGTH and plan.prediction.is_open_ended
+    return is_scan and plan.is_proven and plan.has_explained_read and plan.has_pinned_read
 
 
 class RunLengthPredictor:
@@ -30,7 +36,10 @@ class RunLengthPredictor:
         if is_start_of_whole_read(access.offset, access.length, size):
             yield from self._predict_rest("run-length.file", run, size - run.end)
             return
-        if any(plan.prediction.key is run and plan.head < plan.end for plan in read.plans):
+        if any(
+            (plan.prediction.key is run and plan.head < plan.end) or is_proven_scan(plan)
+            for plan in read.plans
+        ):
             return
         # Runs that grow in turn with this one, as with one file for each channel, have no length yet.
         runs = self._history.get_kind_runs(run.file)

@@ -162,20 +162,26 @@ class Prefetcher:
 
     def _limit_to_share(self, plan: Plan, count: float, shared_count: int, is_behind: bool) -> float:
         """Return how many of `count` further slots the plan may pin."""
-        cache, reserve_count = self._cache, self._demands.reserve_count
-        if count <= cache.available_count - reserve_count - shared_count:
+        if count <= self.available_count - shared_count:
             return count
         if is_behind:
             self._tracker.pause_idle_plans(plan.last_access_index)
+        if shared_count:
+            count = min(
+                count, max(self._get_share(plan) - plan.pinned_count, self.available_count - shared_count)
+            )
+        if is_behind:
             self._tracker.shorten_windows(plan, count - self.available_count)
-        available_count = cache.available_count - reserve_count
-        if shared_count and count > available_count - shared_count:
-            usable_count = cache.slot_count - reserve_count
-            share = usable_count / max(sum(not other.is_paused for other in self._tracker.plans), 4 / 3)
-            if plan.is_trusted or plan.prediction.credit_per_access:
-                share = max(share, usable_count / 4)
-            count = min(count, max(share - plan.pinned_count, available_count - shared_count))
-        return min(count, available_count)
+        return min(count, self.available_count)
+
+    def _get_share(self, plan: Plan) -> float:
+        """Plans that have matched the same read mostly pin the same blocks, so they count once."""
+        usable_count = self._cache.slot_count - self._demands.reserve_count
+        indexes = {
+            other.last_access_index for other in self._tracker.plans if other.credit and not other.is_paused
+        }
+        share = usable_count / max(len(indexes), 4 / 3)
+        return max(share, usable_count / 4) if plan.is_trusted or plan.prediction.credit_per_access else share
 
     def _pin_entries(self, plan: Plan, count: int, is_ahead: bool) -> None:
         """Pin up to `count` blocks in order, and stop at the first whose transfer has to wait."""
