@@ -13,6 +13,7 @@ from pinch.policy.predictors.followers import Followers
 from pinch.policy.predictors.hint import HintPredictor
 from pinch.policy.predictors.history import History
 from pinch.policy.predictors.index import IndexPredictor
+from pinch.policy.predictors.interleave import InterleavePredictor
 from pinch.policy.predictors.replay import ReplayPredictor
 from pinch.policy.predictors.run_length import RunLengthPredictor
 from pinch.policy.predictors.shift import ShiftPredictor
@@ -72,6 +73,7 @@ class Ensemble:
             ("run-length", RunLengthPredictor(history)),
             ("lookahead", self.table),
             ("shift", ShiftPredictor(history)),
+            ("shift", InterleavePredictor(history)),
             ("replay", SubstitutionPredictor(history)),
             ("density", DirectoryPredictor(history)),
             ("density", self._density),

@@ -97,6 +97,10 @@ class History:
     def max_retained_blocks(self) -> int:
         return self._scheduler.max_retained_blocks
 
+    @property
+    def max_plan_blocks(self) -> int:
+        return self._scheduler.max_plan_blocks
+
     def count_pinned_blocks(self) -> int:
         return sum(plan.pinned_count for plan in self._scheduler.plans)
 
