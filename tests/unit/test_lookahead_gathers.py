@@ -107,6 +107,16 @@ def test_other_operands_give_no_forecast(tmp_path, follower, index):
     assert not follower.take_forecasts()
 
 
+def test_strided_view_is_forecast_unless_it_moves_regularly(tmp_path, follower):
+    array = map_file(tmp_path)
+    for row, is_forecast in [(70, True), (10, True), (20, True), (30, False), (5, True)]:
+        index = slice(row, None, 40), 1, slice(100)
+        offsets = list_element_offsets(index)
+        hold_operands(array[index], None, follower, [create_fault(offsets[0])])
+        expected = np.unique(offsets // BLOCK_BYTES).tolist() * is_forecast
+        assert [block for _, block in list_blocks(follower.take_forecasts())] == expected
+
+
 def test_read_of_another_file_gives_no_forecast(tmp_path, follower):
     fault = create_fault(list_element_offsets(ROWS)[0], "other.bin")
     hold_operands(map_file(tmp_path), ROWS, follower, [fault])

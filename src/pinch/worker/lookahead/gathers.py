@@ -16,12 +16,14 @@ from pinch.worker.lookahead.memory import PAGE_BYTES, FileMapping, ProcessMemory
 from pinch.worker.lookahead.processes import RunProcesses
 from pinch.worker.lookahead.search_budget import CheckBackoff
 from pinch.worker.lookahead.stacks import iterate_thread_roots
-from pinch.worker.lookahead.subscripts import Ranges, iterate_selections
+from pinch.worker.lookahead.subscripts import Ranges, Selection, iterate_selections
 
 MAX_STREAM_COUNT = 64
 MAX_PIECE_COUNT = 32  # That are decoded to find a read, or to extend a forecast.
 MAX_SKIPPED_COUNT = 64  # Consecutive ranges that the page cache may hide.
 REORDER_COUNT = 4
+SHIFT_COUNT = 16
+EAGER_CHECK_COUNT = 4
 MIN_PREFERRED_COUNT, MIN_PREFERRED_PRESENT_SHARE = 128, 1 / 8  # Of the ranges of a gather's first piece.
 LEARNING_MISS_COUNT = 8  # A cursor needs a few misses of one gather to learn its map.
 
@@ -35,6 +37,7 @@ class Gather:
         pieces: Iterator[Ranges],
     ) -> None:
         self.forecast_id = next(forecast_ids)
+        self.first_offset = 0  # Of its first range, which may have been read.
         self._memory = memory
         self._mappings = mappings
         self._pieces = pieces
@@ -93,9 +96,10 @@ class Gather:
                 self._unsent.append(extent)
 
 
-def match_selection(memory: ProcessMemory, pieces: Iterator[Ranges], read: Read) -> Gather | None:
+def match_selection(memory: ProcessMemory, selection: Selection, read: Read) -> Gather | None:
     """Return a gather from the first of the ranges that `read` overlaps, if there is one."""
-    if (first_piece := next(pieces, None)) is None:
+    pieces = selection.pieces
+    if (first_piece := next(pieces, None)) is None or (selection.is_view and len(first_piece.starts) < 2):
         return None
     path = read.path.encode(PATH_ENCODING)
     mappings = memory.list_file_mappings(path)
@@ -105,12 +109,17 @@ def match_selection(memory: ProcessMemory, pieces: Iterator[Ranges], read: Read)
         if mapping.path == path and mapping.start - read.length < mapping.origin + read.offset < mapping.stop
     ]
     for starts, stops in itertools.islice(
-        itertools.chain([first_piece], pieces), MAX_PIECE_COUNT * bool(addresses)
+        itertools.chain([first_piece], pieces),
+        (1 if selection.is_view else MAX_PIECE_COUNT) * bool(addresses),
     ):
         for address in addresses:
             if (is_read := (starts < address + read.length) & (stops > address)).any():
-                rest = Ranges(starts[is_read.argmax() :], stops[is_read.argmax() :])
-                return Gather(memory, mappings, rest, pieces)
+                rank = int(is_read.argmax())
+                if selection.is_view and rank > MAX_SKIPPED_COUNT:
+                    return None
+                gather = Gather(memory, mappings, Ranges(starts[rank:], stops[rank:]), pieces)
+                gather.first_offset = int(first_piece.starts[:1].sum()) - address + read.offset
+                return gather
     return None
 
 
@@ -122,8 +131,9 @@ class Gathers:
         self._gathers: dict[int, Gather] = {}  # The last of each stream.
         self._forecasts: list[Forecast] = []
         self._faults: dict[int, Read] = {}  # The last one of each stream that may be part of a new gather.
-        self._backoff = CheckBackoff()
-        self._unexplained_count = 0
+        self._backoff = CheckBackoff(EAGER_CHECK_COUNT)
+        self._unexplained_count = self._last_offset = 0
+        self._shifts: deque[int] = deque(maxlen=SHIFT_COUNT)
 
     def filter_reads(self, reads: list[Read]) -> list[Read]:
         """Follow the gathers, start those after preferred ones, and return the reads for the cursors."""
@@ -155,10 +165,19 @@ class Gathers:
         faults, self._faults = self._faults, {}
         for stream, fault in faults.items():
             if gather := self._find_gather(fault):
-                is_unexplained = stream in unexplained_streams
+                is_unexplained = stream in unexplained_streams and not self._record_shift(gather)
+                if is_unexplained:
+                    self._backoff.reset()
                 self._unexplained_count += is_unexplained
                 if gather.is_preferred or (is_unexplained and self._unexplained_count > LEARNING_MISS_COUNT):
                     self._start_gather(stream, gather)
+
+    def _record_shift(self, gather: Gather) -> bool:
+        """Return whether the gathers move regularly. The agent then predicts the next ones from the last."""
+        shift, self._last_offset = gather.first_offset - self._last_offset, gather.first_offset
+        is_regular = bool(shift) and shift in self._shifts
+        self._shifts.append(shift)
+        return is_regular
 
     def take_forecasts(self) -> list[Forecast]:
         forecasts, self._forecasts = self._forecasts, []
@@ -170,8 +189,8 @@ class Gathers:
         if not (memory := self._processes.get_memory(self._processes.get_pid(read.stream))):
             return None
         for roots in iterate_thread_roots(memory):
-            for pieces in iterate_selections(memory, roots):
-                if gather := match_selection(memory, pieces, read):
+            for selection in iterate_selections(memory, roots):
+                if gather := match_selection(memory, selection, read):
                     return gather
         return None
 

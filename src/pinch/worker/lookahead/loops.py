@@ -109,13 +109,17 @@ def match_loops(
 ) -> Iterator[Candidate]:
     """`steps` are the last ones of one stream. `previous` has followed an earlier loop in such a space."""
     loops = next((step.loop_indexes for step in reversed(steps[-2:]) if step.loop_indexes), {})
-    for loop in list(loops)[-MAX_LOOP_COUNT:]:
+    for loop in reversed(list(loops)[-MAX_LOOP_COUNT:]):  # An inner loop restarts most often.
+        candidates: list[Candidate] = []
         groups: dict[int, list[Sequence]] = {}
         for sequence in (sequences := list_sequences(loop)):
             groups.setdefault(len(sequence.bounds) // len(sequences[0].bounds), []).append(sequence)
         for width in sorted(groups.keys() & range(1, MAX_LANE_COUNT + 1)):
             for pairs in iterate_alignments(loop, steps, width):
-                yield from match_alignment(groups[width], pairs, steps, previous, space)
+                candidates += match_alignment(groups[width], pairs, steps, previous, space)
+        yield from candidates
+        if any(candidate.is_restart for candidate in candidates):
+            return
 
 
 def match_alignment(

@@ -1,5 +1,6 @@
 """What a loop over files reads in each step: which parts of a file, and which other files beside it."""
 
+import functools
 import itertools
 import re
 from collections import OrderedDict, deque
@@ -58,7 +59,9 @@ class Rewrite(NamedTuple):
     template: tuple[int | str, ...]  # An integer is the index of a word.
 
     @staticmethod
-    def create(words: list[str], other_words: list[str]) -> "Rewrite":
+    @functools.lru_cache(2 * MAX_COMPANION_DISTANCE * 2 * RECENT_FILE_COUNT)
+    def create(path: str, other_path: str) -> "Rewrite":
+        words, other_words = SEPARATOR.split(path), SEPARATOR.split(other_path)
         template = tuple(
             index if words[index : index + 1] == [word] else words.index(word) if word in words else word
             for index, word in enumerate(other_words)
@@ -108,7 +111,7 @@ class RecentFiles:
                 for distance in range(-min(index, MAX_COMPANION_DISTANCE), MAX_COMPANION_DISTANCE + 1):
                     if distance and index + distance < len(files):
                         other = files[index + distance]
-                        results.setdefault(Rewrite.create(words[file], words[other]), []).append(
+                        results.setdefault(Rewrite.create(file.path, other.path), []).append(
                             (distance, other)
                         )
         companions = []

@@ -29,12 +29,13 @@ INTERVAL_MULTIPLES = dict(zip(PassKind, (1, 1, 2, 8), strict=True))
 class CheckBackoff:
     """Admits the first checks after a reset, and then checks at growing intervals."""
 
-    def __init__(self) -> None:
+    def __init__(self, eager_count: int) -> None:
+        self._eager_count = eager_count
         self._check_count = self._skipped_count = 0
 
     def start_check(self) -> bool:
         self._skipped_count += 1
-        if self._skipped_count <= min((self._check_count // EAGER_CHECK_COUNT) ** 2, MAX_CHECK_INTERVAL):
+        if self._skipped_count <= min((self._check_count // self._eager_count) ** 2, MAX_CHECK_INTERVAL):
             return False
         self._check_count, self._skipped_count = self._check_count + 1, 0
         return True
@@ -49,7 +50,7 @@ class SearchBudget:
         self._credit_seconds = self._failed_seconds = 0.0
         self._miss_count = 0  # Missed steps without a cursor, since the last reset.
         self._next_pass_counts: dict[PassKind, int] = {}
-        self.checks = CheckBackoff()  # Of a missed step against the sequences that are already known.
+        self.checks = CheckBackoff(EAGER_CHECK_COUNT)  # Of a missed step, against the known sequences.
 
     @property
     def has_credit(self) -> bool:

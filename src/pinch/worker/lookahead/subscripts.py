@@ -73,7 +73,12 @@ class Ranges(NamedTuple):
     stops: Array
 
 
-def iterate_selections(memory: ProcessMemory, roots: list[int]) -> Iterator[Iterator[Ranges]]:
+class Selection(NamedTuple):
+    pieces: Iterator[Ranges]
+    is_view: bool = False  # It may also be the operand of something that reads only a few of its elements.
+
+
+def iterate_selections(memory: ProcessMemory, roots: list[int]) -> Iterator[Selection]:
     """`roots` are those of one thread. Only its topmost mapped array, or list of them, can be an operand."""
     for address in reversed(roots):
         if array := read_mapped_array(memory, address):
@@ -82,13 +87,16 @@ def iterate_selections(memory: ProcessMemory, roots: list[int]) -> Iterator[Iter
                 indexes = read_indexes(memory, follower, array)
                 # Without an index array the result is a view, which reads nothing.
                 if any(isinstance(index, IndexArray) for index in indexes):
-                    yield iterate_subscript_ranges(memory, array, indexes)
+                    yield Selection(iterate_subscript_ranges(memory, array, indexes))
+            yield Selection(
+                iterate_ranges(np.array([array.data_address]), array.axes, array.item_bytes), True
+            )
             return
         items = list_item_addresses(memory, address)
         if len(items) >= MIN_VIEW_COUNT and all(
             read_mapped_array(memory, memory.load_word(item)) for item in (items[0], items[-1])
         ):
-            yield iterate_view_ranges(memory, items)
+            yield Selection(iterate_view_ranges(memory, items))
             return
 
 
