@@ -46,6 +46,7 @@ MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
 MIN_CONFIRMED_COUNT = 8
 MEMBER_STEP_COUNT = 3
+CHANCE_STEP_COUNT = 4  # A wrong cursor may match this many further steps, so they prove no search useful.
 FILE_GROUPING = Grouping(splits_files=True)
 
 
@@ -116,9 +117,7 @@ class Lookahead:
         self._changed_tracks: dict[Track, None] = {}  # Their cursors may have a forecast.
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
-        self._unconfirmed_cursor: tuple[Cursor, int] | None = (
-            None  # The newest, with its first count of steps.
-        )
+        self._unconfirmed_cursor: tuple[Cursor, int] | None = None  # With the step count that it must exceed.
         self._passes: dict[PassKind, Pass] = {}  # Those that are running.
         self._searched_kinds: deque[Hashable] = deque(maxlen=4 * MAX_SPACE_COUNT)
         self._budget = SearchBudget()
@@ -366,7 +365,10 @@ class Lookahead:
                     other.add_model(cursor)
                 steps = [*(step for _, step in cursor.pairs), *cursor.other_steps]
                 self._settle_misses({step.stream: sys.maxsize for step in steps})
-                self._unconfirmed_cursor = cursor, cursor.step_count
+                self._unconfirmed_cursor = (
+                    cursor,
+                    cursor.step_count + (0 if candidate.is_restart else CHANCE_STEP_COUNT),
+                )
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
                 if candidate.is_restart or len(candidate.pairs) > 1:
                     self._passes.clear()

@@ -165,10 +165,12 @@ class Gathers:
         faults, self._faults = self._faults, {}
         for stream, fault in faults.items():
             if gather := self._find_gather(fault):
-                is_unexplained = stream in unexplained_streams and not self._record_shift(gather)
-                if is_unexplained:
+                is_unexplained = stream in unexplained_streams
+                if is_unexplained and self._record_shift(gather):
+                    self._unexplained_count = 0
+                elif is_unexplained:
+                    self._unexplained_count += 1
                     self._backoff.reset()
-                self._unexplained_count += is_unexplained
                 if gather.is_preferred or (is_unexplained and self._unexplained_count > LEARNING_MISS_COUNT):
                     self._start_gather(stream, gather)
 
