@@ -153,6 +153,8 @@ class ReplayPredictor:
         score, segment, position = max(scored, key=lambda item: item[0], default=(0, None, None))
         if score < MIN_CONFIDENT_SCORE and stream_prediction is None:
             self._history.traces.load_expected_segments()
+        if score < MIN_CONFIDENT_SCORE and not read.is_absent:
+            return  # Another plan has fetched the read, and dense reads occur in any trace of their file.
         if segment and position and not (stream_prediction and self._is_followed(position)):
             index = position.access_index
             start = index + 1 if score >= MIN_CONFIDENT_SCORE else find_end_of_run(segment, index)
