@@ -24,7 +24,7 @@ from pinch.policy.predictors.paths import (
 )
 from pinch.policy.predictors.price import STREAM_SHARE
 from pinch.policy.predictors.regions import Regions
-from pinch.policy.predictors.spaces import Space, get_space_key, measure_travel
+from pinch.policy.predictors.spaces import NEAR_BLOCKS, Space, get_space_key, measure_travel
 from pinch.policy.predictors.sweeps import DirectorySweeps
 from pinch.policy.scheduler.plan import Prediction
 
@@ -38,6 +38,7 @@ MIN_LOCALITY = 0.45
 GROWTH_BLOCKS = 16  # Of a window for each read. The arbiter refunds the skipped blocks besides.
 MAX_STREAM_BLOCKS = 3 * BLOCKS_PER_CHUNK  # Of its first window.
 MAX_REORDER_COUNT = 8
+MAX_PASS_COUNT = 1024  # Of one stream.
 MAX_FOREIGN_FILE_COUNT = 16  # In a row, within a family's ordinals.
 STREAM_SOURCES = "density.stream", "density.sweep"
 
@@ -85,6 +86,8 @@ class DensityPredictor:
         if is_regular or not read.may_search:
             return
         self._locality += (space.add_sample(access) - self._locality) / LOCALITY_READ_COUNT
+        if is_streamed := any(plan.prediction.source in STREAM_SOURCES for plan in read.plans):
+            space.record_sweep(space.samples[-1][0])
         if not read.is_absent:
             return
         price = STREAM_SHARE * history.get_miss_price()
@@ -96,7 +99,6 @@ class DensityPredictor:
             return
         if self._locality < MIN_LOCALITY:  # A burst or a sweep is then a coincidence.
             return
-        is_streamed = any(plan.prediction.source in STREAM_SOURCES for plan in read.plans)
         if not is_streamed and (
             stream := self._predict_stream(space, price) or self._predict_files(space, price)
         ):
@@ -129,13 +131,20 @@ class DensityPredictor:
         if not step:
             return None
         units = itertools.count(int(position)) if step > 0 else iter(range(int(position), -1, -1))
+        cycle = space.swept_units[:: 1 if step > 0 else -1]
+        next_unit = int(position + math.copysign(max(NEAR_BLOCKS / space.unit_blocks, 1), step))
+        if is_repeated := int(position) in cycle and next_unit in cycle:
+            units = itertools.chain(cycle[cycle.index(int(position)) :], *[cycle] * MAX_PASS_COUNT)
+        space.record_sweep(position - SWEEP_SAMPLE_COUNT * step)
         step_blocks = abs(step) * space.unit_blocks
         blocks = min(max(math.ceil(SWEEP_SAMPLE_COUNT * step_blocks), BLOCKS_PER_CHUNK), MAX_STREAM_BLOCKS)
         # The entries that wait for reordered reads take slots from the window.
         reorder_count = min(math.ceil(BLOCKS_PER_CHUNK / step_blocks), MAX_REORDER_COUNT)
-        return create_prediction(
+        prediction = create_prediction(
             "density.stream", self._iterate_units(space, units), blocks, reorder_count, price
         )
+        prediction.is_repeated_sweep = is_repeated
+        return prediction
 
     def _predict_directory(self, space: Space, stream: int, price: float) -> Prediction | None:
         ordinals = self._sweeps.buy_ordinals(stream, self._history.manifest, price / space.unit_blocks)

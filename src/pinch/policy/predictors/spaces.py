@@ -31,6 +31,7 @@ class Space:
     sample_count: int = 0
     # The position in units and the stream of each read that has paid rent, oldest first.
     samples: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=MAX_SAMPLE_COUNT))
+    swept_units: range = range(0)  # From the lowest to the highest that a stream has followed.
     retained: dict[int, Retention] = field(default_factory=dict)  # By unit.
 
     def add_sample(self, access: Access) -> bool:
@@ -45,6 +46,11 @@ class Space:
         if self.is_family:
             self.unit_blocks += (count_blocks(file.entry.size) - self.unit_blocks) / len(self.samples)
         return is_near or self.sample_count == 1
+
+    def record_sweep(self, position: float) -> None:
+        unit = max(int(position), 0)
+        swept = self.swept_units or range(unit, unit + 1)
+        self.swept_units = range(min(swept.start, unit), max(swept.stop, unit + 1))
 
     def get_units(self, positions: list[float]) -> range:
         """Return the units around `positions`."""

@@ -9,7 +9,7 @@ from pinch.policy.scheduler.chunk_state import ChunkState
 from pinch.policy.scheduler.disk_admission import DiskAdmission
 from pinch.policy.scheduler.disk_slots import DiskSlots
 from pinch.policy.scheduler.disk_speed import DiskSpeed
-from pinch.policy.scheduler.eviction import FREQUENT, PREDICTED, RECENT, REDUNDANT, EvictionQueue
+from pinch.policy.scheduler.eviction import FREQUENT, PASSED, PREDICTED, RECENT, REDUNDANT, EvictionQueue
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
 from pinch.policy.scheduler.masks import (
     CHUNK_SHIFT,
@@ -238,6 +238,7 @@ class Cache:
         if self._refetches.avoidable_count or self._refetches.displaced.block_count:
             self._refetches.record_read(chunk.id, fetched & ~chunk.refetched)
         chunk.refetched &= ~mask
+        chunk.passed &= ~mask
         if unread:
             chunk.unread ^= unread
             for source, prefetched in chunk.sources:
@@ -492,6 +493,9 @@ class Cache:
         if self._admission.is_content_kept and (copies := mask & chunk.disk.mask & chunk.reread):
             queue.add_blocks(chunk.id, copies, REDUNDANT)  # They stay on disk, so memory should hold others.
             mask ^= copies
+        if passed := mask & chunk.passed:
+            queue.add_blocks(chunk.id, passed, PASSED)
+            mask ^= passed
         if frequent := mask & chunk.frequent:
             queue.add_blocks(chunk.id, frequent, FREQUENT)
         if mask != frequent:
@@ -511,6 +515,7 @@ class Cache:
         self.frequent_count -= (chunk.frequent & mask).bit_count()
         chunk.frequent &= ~mask
         chunk.refetched &= ~mask
+        chunk.passed &= ~mask
         if unread := mask & chunk.unread:
             self._dropped_bytes += chunk.count_unused_bytes(unread)
             chunk.unread ^= unread

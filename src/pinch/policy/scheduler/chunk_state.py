@@ -52,6 +52,7 @@ class ChunkState:
         "loading",
         "memory",
         "padding",
+        "passed",
         "pinned",
         "planned",
         "preloaded",
@@ -79,6 +80,7 @@ class ChunkState:
         self.preloaded = 0  # Loaded from disk for a plan, and not read since.
         self.frequent = 0  # Read again while cached, or soon after an eviction.
         self.planned = 0  # They had a use in a plan when they last entered an eviction queue.
+        self.passed = 0  # By a repeated sweep, and not read since.
         self.refetched = 0  # Unread, and counted as avoidable fetches at their prefetch.
         self._extra_pins: tuple[int, ...] = ()  # Item i has bit i of each block's pin count less one.
 

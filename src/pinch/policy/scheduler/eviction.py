@@ -11,7 +11,7 @@ SERIAL_MASK = (1 << SERIAL_BITS) - 1
 MAX_MERGE_DISTANCE_BLOCKS = 256
 CONTINUATION_DISTANCE_MULTIPLE = 4  # The blocks of a scan stay together while other threads read theirs.
 MIN_FRAMED_CAPACITY = 512  # A tier of this size evicts a little more than it must to free whole frames.
-RECENT, FREQUENT, PREDICTED, REDUNDANT = range(4)
+RECENT, FREQUENT, PREDICTED, REDUNDANT, PASSED = range(5)
 
 
 @dataclass(slots=True, eq=False)
@@ -30,6 +30,7 @@ class EvictionQueue:
 
     ARC keeps blocks that were read once apart from those read again, so a scan cannot flush a hot set.
     It moves the boundary between the two lists towards the one whose evicted blocks are missed.
+    Before ARC's come the blocks that a repeated sweep has passed, newest first, as it needs those last.
     """
 
     def __init__(self, capacity: int) -> None:
@@ -39,9 +40,9 @@ class EvictionQueue:
         self._recent_target = capacity / 2
         self._serial = 0
         self._chunk_groups: dict[int, list[Group]] = {}
-        # These three are indexed by kind, and the groups of a kind by serial.
-        self._groups: tuple[dict[int, Group], ...] = (OrderedDict(), OrderedDict(), {}, OrderedDict())
-        self._block_counts = [0, 0, 0, 0]
+        # These two are indexed by kind, and the groups of a kind by serial.
+        self._groups: tuple[dict[int, Group], ...] = tuple(OrderedDict() for _ in range(PASSED + 1))
+        self._block_counts = [0] * (PASSED + 1)
         self._ghosts = BlockQueue(), BlockQueue()
         # Items are -next_use << SERIAL_BITS | serial, since tuples slow garbage collection. Some are stale.
         self._heap: list[int] = []
@@ -80,9 +81,11 @@ class EvictionQueue:
                     return
 
     def get_victim(self) -> Group:
-        recent_count, frequent_count, _, redundant_count = self._block_counts
+        recent_count, frequent_count, _, redundant_count, passed_count = self._block_counts
         if redundant_count:
             return next(iter(self._groups[REDUNDANT].values()))
+        if passed_count:
+            return next(reversed(self._groups[PASSED].values()))
         if recent_count and (
             not frequent_count
             or recent_count * self._capacity > self._recent_target * (recent_count + frequent_count)

@@ -30,6 +30,8 @@ class Prediction:
     # Reads of cached blocks may be absent from the extents or from the observed reads, because an agent
     # that is behind omits them. Only the other reads then determine the reader's position.
     may_omit_hits: bool = False
+    # The reader has crossed these blocks before, and returns to each only after all the others.
+    is_repeated_sweep: bool = False
     is_persistent: bool = False  # Keep it however long the reader does something else.
     is_confident: bool = False  # It gets `initial_blocks` even if the last plans of its source were wrong.
     is_open_ended: bool = False  # Nothing indicates where the reader stops, so its last window is wasted.

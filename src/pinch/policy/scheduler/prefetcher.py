@@ -26,6 +26,7 @@ SLACK_SLOT_DIVISOR = 16
 SLACK_CAPACITY_DIVISOR = (
     128  # Under a plan that guides eviction, the slack displaces blocks with a known use.
 )
+SWEEP_WINDOW_SHARE = 1 / 3  # Of the cache. Each pass fetches again what its window has displaced.
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
 
 
@@ -142,6 +143,8 @@ class Prefetcher:
         return min(spare_count, share - plan.pinned_count)
 
     def _get_credit(self, plan: Plan, block_clock: int) -> float:
+        if plan.prediction.is_repeated_sweep:
+            return min(plan.credit, SWEEP_WINDOW_SHARE * self._cache.capacity)
         if not plan.prediction.is_open_ended or plan.is_sparse:
             return plan.credit
         max_count = max(

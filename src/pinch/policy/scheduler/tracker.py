@@ -319,6 +319,8 @@ class PlanTracker:
     def _release_entries(self, plan: Plan, retired: list[RetiredBlocks]) -> None:
         for chunk_id, mask, pinned in retired:
             if pinned:
+                if plan.prediction.is_repeated_sweep:
+                    self.cache.chunks[chunk_id].passed |= pinned
                 self.cache.unpin_blocks(chunk_id, pinned)
             if mask != pinned and plan.guides_eviction:
                 self.mark_outdated(chunk_id, mask ^ pinned)
