@@ -123,7 +123,7 @@ def test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets(monkey
         version = run.open_session(paths).version
         client = Mock()
         client.get_thread_state().channel.call.return_value = SimpleNamespace(
-            version=version, run_id="", file_id_base=0, path_log=None
+            version=version, run_id="", file_id_base=0, path_log=b""
         )
         readers.append(VersionReader(client, "study"))
         assert all(map(readers[-1].manifest.find_file, paths[::100]))
