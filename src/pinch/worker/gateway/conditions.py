@@ -1,5 +1,6 @@
 """Conditional and range requests, as RFC 9110 specifies them in sections 13 and 14."""
 
+import functools
 import re
 from email.utils import formatdate
 from http import HTTPStatus
@@ -9,13 +10,15 @@ from aiohttp.web import BaseRequest
 
 from pinch.model.manifest import File
 
+format_date = functools.lru_cache(64)(functools.partial(formatdate, usegmt=True))
+
 
 class Validators(NamedTuple):
     etag: str
     modified_at: int  # Unix time.
 
     def create_headers(self) -> dict[str, str]:
-        return {"ETag": self.etag, "Last-Modified": formatdate(self.modified_at, usegmt=True)}
+        return {"ETag": self.etag, "Last-Modified": format_date(self.modified_at)}
 
     def matches_etags(self, header: str, is_weak: bool) -> bool:
         """S3 also accepts an ETag without its quotes."""

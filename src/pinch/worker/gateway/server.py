@@ -11,7 +11,7 @@ import ssl
 import sys
 from collections.abc import AsyncIterator, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import lru_cache, partial
 from http import HTTPStatus
 from urllib.parse import parse_qsl, unquote_to_bytes
 
@@ -39,6 +39,7 @@ THREAD_COUNT = 64  # Each waits for one miss.
 KEEPALIVE_SECONDS = 7 * 86400  # The close of an idle connection can cross a request, which then fails.
 # A client may ask for a whole file only to learn its size, as remfile does.
 MAX_OPEN_ENDED_HINT_BYTES = 16 << 20
+CACHED_PATH_COUNT = 64
 METHODS = ("GET", "HEAD", "OPTIONS")
 
 
@@ -57,6 +58,7 @@ class Gateway:
         self._reader = reader
         self._endpoint = endpoint
         self._cors_origins = cors_origins
+        self._find_target = lru_cache(CACHED_PATH_COUNT)(partial(find_target, reader.manifest))
 
     def _handle_read_failure(self, client: AgentClient, error: PinchError) -> None:
         """Called in a thread. Raise, or return once the read may be repeated."""
@@ -145,8 +147,9 @@ class Gateway:
         root, _, path = os.fsdecode(unquote_to_bytes(os.fsencode(raw_path)))[1:].partition("/")
         if is_http := self._is_secret(root):
             root, _, path = path.partition("/")
-        access_key = s3.find_access_key(request.headers.get("Authorization", ""), query)
-        self._check_client(exchange, is_http or self._is_secret(access_key), root)
+        authorization = request.headers.get("Authorization", "")
+        has_secret = is_http or self._is_secret(s3.find_access_key(authorization, query))
+        self._check_client(exchange, has_secret, root)
         if root != (expected_root := endpoint.label if is_http else endpoint.bucket):
             message = f"a client has asked the gateway for {root!r}, but it serves only {expected_root}"
             if root:
@@ -159,7 +162,7 @@ class Gateway:
             s3.check_parameters(query, is_listing=not path)
             if not path:
                 return await self._send_bucket(exchange, query)
-        file = await exchange.query_manifest(partial(find_target, self._reader.manifest, os.fsencode(path)))
+        file = await exchange.query_manifest(partial(self._find_target, os.fsencode(path)))
         if file is None or (file.is_directory and not is_http):
             raise RequestError(HTTPStatus.NOT_FOUND, "NoSuchKey", f"{endpoint.label} has no file {path!r}")
         if not file.is_directory:
@@ -209,8 +212,8 @@ class Gateway:
         else:
             status, message = HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE, f"the file has {size} bytes"
             raise RequestError(status, "InvalidRange", message, {"Content-Range": f"bytes */{size}"})
-        response = FileResponse(status=status, headers=headers | {"Accept-Ranges": "bytes"})
-        response.content_type, response.content_length = "application/octet-stream", len(offsets)
+        headers |= {"Accept-Ranges": "bytes", "Content-Type": "application/octet-stream"}
+        response = FileResponse(status=status, headers=headers | {"Content-Length": str(len(offsets))})
         if request.method == "HEAD":
             return await exchange.send_response(response)
         needs_all = not is_open_ended or len(offsets) <= MAX_OPEN_ENDED_HINT_BYTES
