@@ -49,7 +49,7 @@ class FaultWindows:
         self._has_increased = True  # Since the last new extent.
         self._hold_count = 0
         self._recent: deque[FaultExtent] = deque(maxlen=MAX_RECENT_COUNT)  # Newest first.
-        self._window_ends: set[int] = set()  # All copies share it, to bound its memory.
+        self._window_ends: dict[int, None] = {}  # Oldest first. All copies share it, to bound its memory.
         self._revisit_share = 0.0
 
     def copy_estimate(self) -> "FaultWindows":
@@ -84,8 +84,9 @@ class FaultWindows:
         extent.start, extent.end = min(extent.start, start), max(extent.end, end)
         extent.recorded = range(start, end)
         if len(self._window_ends) >= MAX_REMEMBERED_COUNT:
-            self._window_ends.clear()
-        self._window_ends.add((id(self) << 64) + end)
+            for position in list(self._window_ends)[: MAX_REMEMBERED_COUNT // 4]:
+                del self._window_ends[position]
+        self._window_ends[(id(self) << 64) + end] = None
 
     def _start_extent(self, offset: int, is_estimate_fixed: bool) -> tuple[FaultExtent, int, int]:
         if not is_estimate_fixed:
