@@ -20,18 +20,20 @@ def descriptor():
     os.close(descriptor)
 
 
-def test_page_table_joins_the_mappings_of_a_file(descriptor):
+@pytest.mark.parametrize("other_inodes", [set(), {0}], ids=["query", "text"])
+def test_page_table_joins_the_mappings_of_a_file(descriptor, other_inodes):
     status = os.fstat(descriptor)
     with mmap.mmap(descriptor, 8 * PAGE) as first, mmap.mmap(descriptor, 8 * PAGE, offset=4 * PAGE) as second:
         first[PAGE] = first[5 * PAGE] = second[2 * PAGE] = 1  # A write maps no other page.
-        table = PageTable(os.getpid(), f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}")
+        device = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}"
+        table = PageTable(os.getpid(), device, {status.st_ino, *other_inodes})
         ranges = list(table.iterate_unmapped_ranges(status.st_ino, PAGE, 16 * PAGE))
         table.close()
     assert ranges == [(2 * PAGE, 5 * PAGE), (7 * PAGE, 16 * PAGE)]
 
 
 def test_unreadable_process_has_no_mapped_pages():
-    assert list(PageTable(1 << 30, "0:1").iterate_unmapped_ranges(1, 0, PAGE)) == [(0, PAGE)]
+    assert list(PageTable(1 << 30, "0:1", {1}).iterate_unmapped_ranges(1, 0, PAGE)) == [(0, PAGE)]
 
 
 def add_ranges(budget, descriptor, offsets):

@@ -7,7 +7,7 @@ from pinch.worker.agent.server import Reader
 from pinch.worker.ipc.messages import NO_STREAM, Forecast
 
 MAX_RANGE_COUNT = 256
-TIER_DIVISOR = 6  # A mount gets this part of the memory tier, or half of that if it pushes nothing.
+TIER_DIVISOR = 6  # A mount gets this part of the memory tier, or half of that if it has no mappings.
 MIN_PUSHED_BYTES = 512 << 10
 MAX_PUSHED_BYTES = 16 << 20
 MAX_MOUNT_COUNT = 2
@@ -34,8 +34,8 @@ class Forecasts:
             return Forecast([], disk_bytes)
         has_ranges = stream != NO_STREAM and scheduler.is_prefetch_enabled
         ranges = scheduler.list_next_ranges(stream, MAX_RANGE_COUNT) if has_ranges else []
-        needed_bytes = self._mount_bytes if ranges else self._mount_bytes // 2 * (stream == NO_STREAM)
-        needed_bytes = max(needed_bytes, min(requested_bytes - disk_bytes, self._mount_bytes))
+        has_mappings = ranges or requested_bytes
+        needed_bytes = self._mount_bytes if has_mappings else self._mount_bytes // 2 * (stream == NO_STREAM)
         if needed_bytes > reserved_bytes.get(reader, 0) and len({*reserved_bytes, reader}) <= MAX_MOUNT_COUNT:
             reserved_bytes[reader] = needed_bytes
             self._memory.set_pushed_bytes(sum(reserved_bytes.values()))

@@ -20,6 +20,7 @@ KEPT_SHARE, SWEEP_SHARE = 1 / 2, 3 / 4  # Of the capacity: after a sweep, and wh
 # The request doubles when this share of the recent faults is on dropped pages, as for many rows read in turn.
 MAX_REFAULT_SHARE, REFAULT_WEIGHT = 1 / 4, 1 / 32
 MAX_REMEMBERED_COUNT = 4096
+COUNT_DELAY_FACTOR = 8  # Counting a file takes time for each cached page, so large ones are counted rarely.
 
 Ranges = dict[tuple[int, int, int], tuple[int, int]]  # End and process ID, by node ID, descriptor and start.
 
@@ -102,7 +103,7 @@ class PageBudget:
         except OSError:
             return False
         if (cached_bytes := sum(sizes.values())) > self.get_kept_bytes():
-            self._count_delay = cached_bytes // self.capacity_bytes  # A count takes time for each page.
+            self._count_delay = COUNT_DELAY_FACTOR * cached_bytes // self.capacity_bytes
             return False
         with self._lock:
             removed_bytes = sum(self._ranges.pop(key)[0] - key[2] for key in ranges)
@@ -115,7 +116,8 @@ class PageBudget:
             self._dropped_starts = set()
         for process_id, ranges in merge_ranges(swept).items():
             self._device = self._device or read_descriptor_device(os.getpid(), ranges[0][1])
-            with contextlib.closing(PageTable(process_id, self._device or "0:0")) as table:
+            node_ids = {item[0] for item in ranges}
+            with contextlib.closing(PageTable(process_id, self._device or "0:0", node_ids)) as table:
                 for node_id, descriptor, start, end in ranges:
                     for low, high in table.iterate_unmapped_ranges(node_id, start, end):
                         self._dropped_starts.add((node_id, low))
