@@ -131,6 +131,15 @@ def test_rows_whose_pages_are_mapped_are_omitted(tmp_path, follower):
     assert [block for _, block in list_blocks(follower.take_forecasts())] == list(offsets[::2] // BLOCK_BYTES)
 
 
+def test_mapped_pages_beyond_the_horizon_are_forecast(tmp_path, follower, monkeypatch):
+    monkeypatch.setattr(gathers, "PRESENCE_HORIZON", 5)
+    array, rows = map_file(tmp_path), np.arange(0, SHAPE[0], 100)
+    assert not array[rows[1::2], 0, 0].any()
+    blocks = (list_element_offsets((rows, 0, 0)) // BLOCK_BYTES).tolist()
+    hold_operands(array, (rows, 0, 0), follower, [create_fault(blocks[0] * BLOCK_BYTES + HEADER_BYTES)])
+    assert [block for _, block in list_blocks(follower.take_forecasts())] == blocks[:10:2] + blocks[10:]
+
+
 def test_long_gather_is_forecast_as_the_reader_advances(tmp_path, follower):
     index = GENERATOR.permutation(SHAPE[0]), 0, 0
     array, offsets, blocks = map_file(tmp_path), list_element_offsets(index), set()
@@ -176,7 +185,7 @@ def test_long_gather_with_mapped_pages_is_hidden_from_cursors(tmp_path, follower
     hold_operands(array, (rows, 0, 0), follower, [create_fault(first)], is_explained=True)
     assert follower.take_forecasts()
     assert not report_reads(follower, [create_fault(offset, is_missed=False) for offset in others])
-    assert not hold_operands(array, (rows[:110], 0, 0), follower, [create_fault(first)])
+    assert not hold_operands(array, (rows[:120], 0, 0), follower, [create_fault(first)])
 
 
 def test_gathers_that_no_sequence_explains_miss_once_each(tmp_path):

@@ -24,7 +24,9 @@ MAX_SKIPPED_COUNT = 64  # Consecutive ranges that the page cache may hide.
 REORDER_COUNT = 4
 SHIFT_COUNT = 16
 EAGER_CHECK_COUNT = 4
-MIN_PREFERRED_COUNT, MIN_PREFERRED_PRESENT_SHARE = 128, 1 / 8  # Of the ranges of a gather's first piece.
+MIN_PREFERRED_COUNT, MIN_OMITTED_SHARE = 128, 1 / 8  # Of the blocks of a gather's first piece.
+PRESENCE_HORIZON = 256  # In extents. After that many faults, the kernel may have reclaimed a present page.
+RECENT_COUNT = 256
 LEARNING_MISS_COUNT = 8  # A cursor needs a few misses of one gather to learn its map.
 
 
@@ -44,23 +46,23 @@ class Gather:
         self._pending: deque[Extent] = deque()  # Forecast, from the one that is being read.
         self._unsent: deque[Extent] = deque()
         self._recent: OrderedDict[Extent, bool] = OrderedDict()  # Their blocks are probably still cached.
-        self.present_count = 0  # Of the blocks that were omitted.
+        self._extent_count = self._omitted_count = 0
         self._add_ranges(first_piece)
-        count = self.present_count + len(self._unsent)
-        # A cursor would fetch the ranges that cause no read too, and lose its position among them.
-        self.is_preferred = (
-            count >= MIN_PREFERRED_COUNT and self.present_count >= MIN_PREFERRED_PRESENT_SHARE * count
+        count = self._extent_count + self._omitted_count
+        # A cursor would fetch the omitted blocks too, and lose its position among them.
+        self.omits_many = (
+            self._extent_count <= PRESENCE_HORIZON and self._omitted_count >= MIN_OMITTED_SHARE * count
         )
+        self.is_preferred = self.omits_many and count >= MIN_PREFERRED_COUNT
 
     def follow_read(self, read: Read) -> bool:
-        """Return whether `read` is in one of the next extents, or a hit in a recent one."""
+        """Return whether `read` is in one of the next extents."""
         for rank, extent in enumerate(itertools.islice(self._pending, MAX_SKIPPED_COUNT)):
             if overlaps_extents(read, [extent]):
                 for _ in range(rank):
                     self._pending.popleft()
                 return True
-        block = read.path, read.offset - read.offset % BLOCK_BYTES, BLOCK_BYTES
-        return not read.is_missed and len(self._pending) > 1 and block in self._recent
+        return False
 
     def extend_forecast(self) -> Forecast | None:
         if len(self._pending) > MAX_FORECAST_EXTENTS // 2:
@@ -80,19 +82,22 @@ class Gather:
         bounds = np.array([mapping[:3] for mapping in self._mappings])
         ranks = bounds[:, 0].searchsorted(starts, "right") - 1
         is_read = (ranks >= 0) & (starts < bounds[ranks, 1])
-        if (is_short := is_read & (stops - starts <= PAGE_BYTES)).any():
-            is_present = self._memory.mark_present_pages(
-                np.concatenate([starts[is_short], stops[is_short] - 1])
-            )
-            is_read[is_short] = ~is_present.reshape(2, -1).all(axis=0)
-            self.present_count += int(mark_changes(starts[is_short & ~is_read] // BLOCK_BYTES).sum())
+        is_present = is_read & (stops - starts <= PAGE_BYTES) & (self._extent_count < PRESENCE_HORIZON)
+        if is_present.any():
+            ends = np.concatenate([starts[is_present], stops[is_present] - 1])
+            is_present[is_present.copy()] = self._memory.mark_present_pages(ends).reshape(2, -1).all(axis=0)
+            counts = self._extent_count + (mark_changes(starts // BLOCK_BYTES) & ~is_present).cumsum()
+            is_present &= counts <= PRESENCE_HORIZON
+            is_read &= ~is_present
+            self._omitted_count += int(mark_changes(starts[is_present] // BLOCK_BYTES).sum())
         firsts, lasts = (np.array([starts, stops - 1]) - bounds[ranks, 2]) // BLOCK_BYTES
         rows = np.array([ranks, firsts * BLOCK_BYTES, (lasts + 1 - firsts) * BLOCK_BYTES]).T[is_read]
         is_new = np.diff(rows, axis=0, prepend=-1).any(axis=1)
         for rank, offset, length in rows[is_new].tolist():
             extent = self._mappings[rank].path.decode(PATH_ENCODING), offset, length
             if extent not in self._recent:
-                touch_entry(self._recent, extent, bool, 2 * MAX_FORECAST_EXTENTS)
+                touch_entry(self._recent, extent, bool, RECENT_COUNT)
+                self._extent_count += 1
                 self._unsent.append(extent)
 
 
@@ -152,7 +157,7 @@ class Gathers:
                 self._forecasts += filter(None, [self._gathers[stream].extend_forecast()])
             elif self._gathers[stream].is_preferred:
                 fault = self._faults.pop(stream)
-                if (gather := self._find_gather(fault)) and gather.present_count:
+                if (gather := self._find_gather(fault)) and gather.omits_many:
                     gather.is_preferred = True
                     self._start_gather(stream, gather)
                     others = [read for read in others if (read.stream, read.path) != (stream, fault.path)]
