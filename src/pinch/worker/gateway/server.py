@@ -18,6 +18,7 @@ from urllib.parse import parse_qsl, unquote_to_bytes
 from aiohttp import web
 
 from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.system.allocator import retain_large_buffers
 from pinch.common.system.notices import print_notice
 from pinch.model.manifest import MAX_PATH_BYTES, File
 from pinch.worker.client.reader import AgentClient, VersionReader
@@ -30,7 +31,7 @@ from pinch.worker.gateway.conditions import (
 )
 from pinch.worker.gateway.connections import reset_connection
 from pinch.worker.gateway.endpoint import REGION, Endpoint
-from pinch.worker.gateway.exchange import Exchange, FileResponse
+from pinch.worker.gateway.exchange import PIECE_BYTES, Exchange, FileResponse
 from pinch.worker.gateway.index import AmbiguousLinkError, create_index, is_link_decoder
 from pinch.worker.gateway.listing import find_target
 from pinch.worker.gateway.s3 import RequestError
@@ -80,6 +81,7 @@ class Gateway:
         self, listener: socket.socket, tls_context: ssl.SSLContext | None = None
     ) -> AsyncIterator[None]:
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        retain_large_buffers(8 * PIECE_BYTES)
         sys.setrecursionlimit(2 * MAX_PATH_BYTES)  # For a listing of the deepest tree.
         loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(THREAD_COUNT))
