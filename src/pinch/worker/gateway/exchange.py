@@ -19,7 +19,7 @@ from pinch.worker.gateway.conditions import has_closed_range
 from pinch.worker.gateway.connections import get_connection_state
 
 PIECE_BYTES = 1 << 20  # More than aiohttp buffers for a caller that needs only the headers.
-# Each response holds up to two pieces in memory, so many concurrent ones use smaller pieces after the first.
+# Each response holds up to two pieces in memory, so many concurrent ones use smaller pieces.
 SMALL_PIECE_BYTES, MAX_LARGE_PIECE_COUNT = 256 << 10, 16
 
 Result = TypeVar("Result")
@@ -108,7 +108,8 @@ class Exchange:
         stream = threading.get_native_id()  # A client spreads one sequence of reads over its connections.
         offset = offsets.start
         while offset < offsets.stop:
-            is_small = self.response is not None and self.active_count > MAX_LARGE_PIECE_COUNT
+            may_be_small = self.needs_all or self.response is not None
+            is_small = may_be_small and self.active_count > MAX_LARGE_PIECE_COUNT
             piece_bytes = SMALL_PIECE_BYTES if is_small else PIECE_BYTES
             length = min(piece_bytes, CHUNK_BYTES - offset % CHUNK_BYTES, offsets.stop - offset)
             data = None
