@@ -30,7 +30,8 @@ SLICE_BYTES, SINGLETON_BYTES = 40, 16  # The latter is the size of None and of E
 MAX_INDEX_COUNT = MAX_BASE_COUNT = 8
 MIN_VIEW_COUNT = 3
 MAX_PIECE_BYTES = 4 << 20
-PIECE_LENGTH, VIEW_PIECE_LENGTH = 8192, 16  # The indexes, and the views, that are decoded at once.
+# The indexes, the flags and the views that are decoded at once.
+PIECE_LENGTH, MASK_PIECE_LENGTH, VIEW_PIECE_LENGTH = 8192, 65536, 16
 
 
 class IndexArray(NamedTuple):
@@ -176,7 +177,9 @@ def iterate_subscript_ranges(
         shape = np.broadcast_shapes(*(index.header.shape for index, _ in index_arrays))
     except ValueError:
         return
-    for ranks in iterate_pieces(math.prod(shape)):
+    for ranks in iterate_pieces(
+        math.prod(shape), MASK_PIECE_LENGTH if index_arrays[0][0].is_mask else PIECE_LENGTH
+    ):
         coordinates, origins = np.unravel_index(ranks, shape), np.full(len(ranks), address)
         for index, own_axes in index_arrays:
             values, (size, stride) = index.read_values(memory, coordinates), own_axes[0]
@@ -194,12 +197,11 @@ def iterate_subscript_ranges(
 def iterate_view_ranges(memory: ProcessMemory, items: range) -> Iterator[Ranges]:
     """`items` are the addresses of the pointers to the views. Neighbors with equal axes share a piece."""
     for start in range(0, len(items), VIEW_PIECE_LENGTH):
-        views = (
-            read_array_header(memory, memory.load_word(item)) for item in items[start:][:VIEW_PIECE_LENGTH]
-        )
-        for (axes, item_bytes), group in itertools.groupby(
-            filter(None, views), lambda view: (view.axes, view.item_bytes)
-        ):
+        addresses = map(memory.load_word, items[start:][:VIEW_PIECE_LENGTH])
+        views = [view for address in addresses if (view := read_array_header(memory, address))]
+        if not views:  # The list has been freed.
+            return
+        for (axes, item_bytes), group in itertools.groupby(views, lambda view: (view.axes, view.item_bytes)):
             yield from iterate_ranges(np.array([view.data_address for view in group]), axes, item_bytes)
 
 
@@ -222,8 +224,8 @@ def iterate_ranges(origins: Array, axes: list[Axis], item_bytes: int) -> Iterato
         yield Ranges(origins[:0], origins[:0])
 
 
-def iterate_pieces(count: int) -> Iterator[Array]:
-    return (np.arange(start, min(start + PIECE_LENGTH, count)) for start in range(0, count, PIECE_LENGTH))
+def iterate_pieces(count: int, length: int = PIECE_LENGTH) -> Iterator[Array]:
+    return (np.arange(start, min(start + length, count)) for start in range(0, count, length))
 
 
 def get_offsets(coordinates: tuple[Array, ...], axes: list[Axis]) -> Array | int:
