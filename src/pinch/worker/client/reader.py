@@ -194,6 +194,7 @@ class VersionReader:
         self.run_id = opened.run_id
         self.file_id_base = opened.file_id_base
         log_separate_use(self.label, opened.path_log)
+        self._get_page_data: Callable[[ChunkReference], bytes] = self._fetch_page_data
         get_page = functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page)
         self.manifest = Manifest(self.version.root, get_page, self._report_error)
         if opened.path_log:
@@ -207,6 +208,10 @@ class VersionReader:
     def _report_unlogged_reads(self) -> None:
         request = OpenVersion(self.label, has_unlogged_reads=True)
         self.client.get_thread_state().channel.call(request, OpenedVersion)
+
+    def keep_encoded_pages(self, page_count: int) -> None:
+        """Keep this many more manifest pages, which saves waiting for the agent when files are shuffled."""
+        self._get_page_data = functools.lru_cache(page_count)(self._fetch_page_data)
 
     def adopt_agent(self, other: "VersionReader") -> None:
         """Continue with the agent of `other`, which has opened the same version."""
@@ -331,7 +336,7 @@ class VersionReader:
         return self.client.get_thread_state().channel.call(GetPage(self.file_id_base, chunk), PageData).data
 
     def _fetch_page(self, chunk: ChunkReference) -> Page:
-        data = self._fetch_page_data(chunk)
+        data = self._get_page_data(chunk)
         try:
             return decode_page(data)
         except FormatError as error:
