@@ -156,3 +156,35 @@ def test_untouched_readahead_stays_within_the_budget(cluster, tmp_path, is_writa
     assert max(map(sum, samples)) <= BUDGET_BYTES
     assert max(tier_bytes for tier_bytes, _ in samples) > BUDGET_BYTES / 2
     assert max(page_bytes for _, page_bytes in samples) < BUDGET_BYTES / 4
+
+
+@pytest.mark.parametrize("variant", ["plain", "write", "drop"])
+def test_short_mapped_files_are_stored_when_they_are_opened(cluster, tmp_path, variant):
+    """Like `np.load`, it maps a second handle, and closes the first before it touches a page."""
+    code = """
+    import glob, mmap, os, resource, sys, zlib
+    root, variant = sys.argv[1:]
+    paths, checksum = sorted(glob.glob(root + "/short/*")), 0
+    for path in paths:  # This caches their blocks.
+        with open(path, "rb") as file:
+            file.read()
+    fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_majflt
+    for index, path in enumerate(paths):
+        with open(path, "rb"), open(path, "rb") as file:
+            view = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            if variant == "drop" and index % 3 == 0:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if variant == "write" and index % 3 == 0:
+            with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as other_view:
+                other_view[40_000:40_005] = b"dirty"
+        checksum = zlib.crc32(view, checksum)
+    print(checksum)
+    print(resource.getrusage(resource.RUSAGE_SELF).ru_majflt - fault_count)
+    """
+    label = cluster.publish_files(FILES).label
+    options = ["--cache-budget", "256MiB", "--max-fetch", "100%", "--output-directory", tmp_path / "output"]
+    outcome = Analysis(cluster, label, code, tmp_path, options, ["{data}", variant]).finish()
+    command = [sys.executable, write_script(tmp_path, code), write_tree(tmp_path / "source", FILES), variant]
+    checksum, fault_count = outcome.stdout.split()
+    assert checksum == subprocess.check_output(command, text=True).split()[0]
+    assert variant != "plain" or int(fault_count) < 150  # Without the store, each file has at least one.

@@ -6,6 +6,7 @@ the window's other pages, which are then answered without a record.
 
 import mmap
 import threading
+from collections.abc import Callable
 
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
@@ -26,6 +27,7 @@ class PageFaults:
     ) -> None:
         self._windows: dict[int, FaultWindows] = {}  # By node ID.
         self.pushes = Pushes(reader, files, readahead, self._windows)
+        self.on_window: Callable[[int, int], None] = lambda node_id, length: None
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
@@ -63,6 +65,7 @@ class PageFaults:
                 start, end = record_window(self._reader, file, offset, start, end, thread_id)
             with self._windows_lock:
                 windows.confirm_window(extent, start, end)
+            self.on_window(node_id, end - start)
             self.pushes.add_window(FileRange(node_id, start, end), offset, thread_id)
         if end - start > mmap.PAGESIZE:
             self._readahead.request_pages(node_id, start, end, thread_id)

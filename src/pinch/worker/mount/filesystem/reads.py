@@ -49,6 +49,7 @@ class ReadOperation:
         self._faults = PageFaults(reader, writes, files, readahead)
         self.pushes = self._faults.pushes
         self.scans = Scans(reader, writes, files, threads, readahead, self.pushes, handles)
+        self._faults.on_window = self.scans.record_fault_window
         self._read_kernel_readahead = functools.partial(read_kernel_readahead, reader)
         self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)

@@ -4,6 +4,7 @@ The kernel fixes direct I/O for a handle at OPEN, so the choice follows the read
 A short file is stored in the page cache at once. A long one has one window there, which moves at each miss.
 """
 
+import mmap
 from dataclasses import dataclass
 
 from pinch.model.manifest import File
@@ -83,6 +84,7 @@ class Scan:
     run_start: int = 0
     window: range = range(0)
     previous_window: range = range(0)
+    handle_count: int = 1
 
     def choose_window_end(self, offset: int) -> int:
         """Return the end of the window for a miss at `offset`, which is outside the current one."""
@@ -95,7 +97,7 @@ class Scan:
 
 
 class Scans:
-    """A file has at most one scanning handle."""
+    """A long file has at most one scanning handle. Those of a short file share its pages."""
 
     def __init__(
         self,
@@ -121,9 +123,15 @@ class Scans:
     def start_scan(self, node_id: int, thread_id: int) -> bool:
         """Return whether a new, read-only handle of a file of the version should use the page cache."""
         file = self._files.get_attributes(node_id)
-        if file.is_inline or node_id in self._scans:
+        if scan := self._scans.get(node_id):  # An `mmap` of a direct handle would drop the pages.
+            is_shared = scan.kind.is_short and self._threads.state.is_leader
+            scan.handle_count += is_shared
+            return is_shared
+        if file.is_inline:
             return False
         kind = self._get_kind(node_id, size := file.entry.size)
+        if kind.is_short and node_id in self.direct_files:  # `np.load` opens a file three times to map it.
+            return False
         is_due = kind.cached_open_count < SAMPLE_INTERVAL and kind.is_scanned()
         if is_due and self._add_scan(file, kind, thread_id):
             kind.cached_open_count += 1
@@ -133,7 +141,11 @@ class Scans:
         return False
 
     def end_scan(self, node_id: int) -> None:
-        scan = self._scans.pop(node_id)
+        scan = self._scans[node_id]
+        scan.handle_count -= 1
+        if scan.handle_count:
+            return
+        del self._scans[node_id]
         if self._handles.counts[node_id] > 1:  # Otherwise all of its pages are dropped.
             self._drop_windows(node_id, scan)
         self._pushes.release_bytes(scan.reserved_bytes)
@@ -149,6 +161,12 @@ class Scans:
             kind.undecayed_read_count += 1
             if not kind.undecayed_read_count % MIN_READ_COUNT and kind.is_scanned():
                 self._pushes.reserve_bytes(0)  # The agent then grants the memory before the next OPEN.
+
+    def record_fault_window(self, node_id: int, length: int) -> None:
+        """Count a short file's mapped pages as reads. To read ahead, the server must first open the file."""
+        if (file := self.direct_files.get(node_id)) and file.kind.is_short:
+            for offset in range(0, length, mmap.PAGESIZE):
+                self.record_direct_read(node_id, offset, mmap.PAGESIZE)
 
     def start_window(self, node_id: int, offset: int, thread_id: int) -> bool:
         """Handle a scanning handle's miss of the page at `offset`. Return whether that page is recorded."""
