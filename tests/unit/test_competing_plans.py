@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from unittest.mock import patch
 
 from pinch.model.access import get_block_keys
 from pinch.policy.predictors.base import Priority
@@ -125,3 +126,15 @@ def test_plans_that_match_the_same_reads_do_not_divide_the_slots():
         scheduler.match_plan(plan, blocks, 0)
     scheduler.take_instructions()
     assert max(plan.pinned_count for plan in scheduler.plans) > 0.6 * scheduler.cache.slot_count
+
+
+def test_shuffled_files_with_hashes_as_names_start_few_loops():
+    generator = random.Random(0)
+    paths = [b"samples/%08x.npy" % generator.getrandbits(32) for _ in range(600)]
+    manifest = create_manifest(dict.fromkeys(paths, 40_000))
+    simulation = Simulation(manifest, divide_budget(32 * MIB, 32 * MIB), PROFILES["wan"])
+    with patch.object(
+        simulation.scheduler, "start_plan", wraps=simulation.scheduler.start_plan
+    ) as start_plan:
+        simulation.run([Read(path, 0, 40_000, 0.001) for path in paths])
+    assert sum(call.args[0].source == "replay.loop" for call in start_plan.mock_calls) < len(paths) / 4

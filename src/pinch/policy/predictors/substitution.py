@@ -40,6 +40,7 @@ MAX_INTERLEAVED_COUNT = 8
 MAX_PERSISTENT_DEPTH = 3
 MAX_TOKENS = 8.0
 TOKENS_PER_FILE = 1 / 32
+NEW_KINDS = b""  # The key of their tokens. No path is empty.
 
 
 class TemplateRead(NamedTuple):
@@ -160,10 +161,16 @@ class SubstitutionPredictor:
             yield from self._follow_loop(file)
 
     def _spend_token(self, file: File, is_predicted: bool) -> bool:
-        """Files of a kind that plans fail to predict rarely start new ones."""
-        kind = get_kind(file.path)
-        tokens = touch_entry(self._tokens, kind, lambda: MAX_TOKENS, MAX_KIND_COUNT)
-        tokens = min(tokens + (1 if is_predicted else TOKENS_PER_FILE), MAX_TOKENS)
+        """Files of a kind that plans fail to predict rarely start new ones.
+
+        Among names that are hashes or words, each file is of a new kind, so new kinds share their tokens.
+        """
+        kind, max_tokens = get_kind(file.path), MAX_TOKENS
+        if kind not in self._tokens:
+            touch_entry(self._tokens, kind, lambda: MAX_TOKENS, MAX_KIND_COUNT)
+            kind, max_tokens = NEW_KINDS, MAX_KIND_COUNT
+        tokens = touch_entry(self._tokens, kind, lambda: max_tokens, MAX_KIND_COUNT)
+        tokens = min(tokens + (1 if is_predicted else TOKENS_PER_FILE), max_tokens)
         self._tokens[kind] = tokens - (tokens >= 1 and not is_predicted)
         return tokens >= 1
 
