@@ -71,8 +71,9 @@ def test_chunk_of_zarr_2_must_be_read_to_its_end(start_case, tmp_path):
     assert "has abandoned `GET" in start_case("unread-chunk", "{http}", tmp_path).finish(69).stderr
 
 
-def test_client_may_read_only_the_headers(start_case, tmp_path):
-    start_case("headers", "{http}", tmp_path).finish(0)
+@pytest.mark.parametrize("case", ["headers", "lru-cache"])
+def test_client_may_read_only_the_headers(start_case, tmp_path, case):
+    start_case(case, "{http}", tmp_path).finish(0)
 
 
 @pytest.mark.parametrize("role", ["agent", "gateway"])

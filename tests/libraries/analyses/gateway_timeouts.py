@@ -69,6 +69,14 @@ def leave_chunk_unread():
     file_system.exists(f"{url}/array/0")
 
 
+def read_through_cache():
+    """It calls `exists` before it reads a chunk."""
+    import zarr
+
+    store = zarr.LRUStoreCache(zarr.storage.FSStore(f"{url}/array", mode="r"), max_size=None)
+    assert zarr.Array(store, read_only=True)[:].any()
+
+
 def open_remfile():
     import remfile
 
@@ -83,6 +91,7 @@ CASES = {
     "retry": retry_boto3,
     "headers": read_headers,
     "unread-chunk": leave_chunk_unread,
+    "lru-cache": read_through_cache,
     "remfile": open_remfile,
 }
 CASES[case]()
