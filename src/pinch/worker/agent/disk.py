@@ -11,6 +11,7 @@ from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.disk_copier import MAX_BATCH_BLOCKS, DiskCopier
 from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.ipc.arena import ArenaWriter, DiskReader, TableWriter
+from pinch.worker.ipc.slot_memory import group_slots
 
 
 class DiskTier:
@@ -41,7 +42,8 @@ class DiskTier:
         file.watch_free_space(lambda count: self._loop.call_soon_threadsafe(self._record_truncation, count))
 
     def start_spill(self, spill: Spill) -> None:
-        self._table.invalidate_slots(spill.disk_slots)
+        if self._file.is_buffered:
+            self._table.invalidate_slots(spill.disk_slots)
         if not self._spills:
             self._loop.call_soon(self._write_spills)
         self._spills.append(spill)
@@ -79,23 +81,27 @@ class DiskTier:
         for spill in spills:
             if is_written := written_slots.issuperset(spill.disk_slots):
                 digests, byte_count = arena.get_digests(spill.slots), arena.get_byte_count(spill.slots)
-                self._table.publish_extent(spill.first_key, spill.disk_slots, digests, byte_count)
+                if self._file.is_buffered:
+                    self._table.publish_extent(spill.first_key, spill.disk_slots, digests, byte_count)
+                else:  # No reader uses the table.
+                    self._table.store_digests(group_slots(spill.disk_slots), digests, byte_count)
             self._scheduler.complete_spill(spill.keys, is_written)
         self._schedule_step()
 
     def _end_load(self, load: Load, byte_count: int, digests: list[bytes]) -> None:
         """Publish the blocks whose `digests` are those that they had when they were written."""
         expected = self._table.get_digests(load.disk_slots)
-        parts = [(True, len(digests))]
-        if b"".join(digests) != expected:
-            matches = (
-                digest == expected[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
-                for index, digest in enumerate(digests)
-            )
-            parts = [(is_match, len(list(group))) for is_match, group in itertools.groupby(matches)]
+        self._schedule_step()
+        if b"".join(digests) == expected:
+            self._arena.publish_extent(load.first_key, load.slots, expected, byte_count)
+            self._scheduler.complete_load(load.keys, True)
+            return
         start = 0
-        for is_verified, count in parts:
-            part = slice(start, start + count)
+        for is_verified, group in itertools.groupby(
+            digest == expected[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
+            for index, digest in enumerate(digests)
+        ):
+            part = slice(start, start + (count := len(list(group))))
             if is_verified:
                 part_bytes = min(count * BLOCK_BYTES, byte_count - start * BLOCK_BYTES)
                 self._arena.publish_extent(
@@ -103,7 +109,6 @@ class DiskTier:
                 )
             self._scheduler.complete_load(load.keys[part], is_verified)
             start += count
-        self._schedule_step()
 
     def _record_truncation(self, slot_count: int) -> None:
         self._scheduler.truncate_disk(slot_count)

@@ -106,31 +106,27 @@ class TableWriter(Table):
         if self._is_closed:  # A part of the extent may have been discarded.
             return
         self._add_to_row(first_key, slots)
-        if len(slots) <= MAX_SCALAR_COUNT:
-            for index, slot in enumerate(slots):
-                self._stored_tags[slot] = first_key + index - slot + self.slot_count
-                self._lengths[slot] = BLOCK_BYTES
-                start, offset = slot * DIGEST_BYTES, index * DIGEST_BYTES
-                self._digests[start : start + DIGEST_BYTES] = digests[offset : offset + DIGEST_BYTES]
-        else:
-            index = 0
-            for run in group_slots(slots):
-                start, stop, count = run.start, run.stop, len(run)
-                self._stored_tags[start:stop] = (
-                    array("Q", [first_key + index - start + self.slot_count]) * count
-                )
-                self._lengths[start:stop] = FULL_LENGTHS[:count]
-                self._digests[start * DIGEST_BYTES : stop * DIGEST_BYTES] = digests[
-                    index * DIGEST_BYTES : (index + count) * DIGEST_BYTES
-                ]
-                index += count
-        self._lengths[slots[-1]] = byte_count - (len(slots) - 1) * BLOCK_BYTES
+        self.store_digests(runs := group_slots(slots), digests, byte_count)
+        key = first_key + self.slot_count
+        for run in runs:
+            self._stored_tags[run.start : run.stop] = array("Q", [key - run.start]) * len(run)
+            key += len(run)
         if self._verification_flag[0]:
             for index, slot in enumerate(slots):
                 digest = digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
                 offset = self._seal_offset + slot * DIGEST_BYTES
                 self._table[offset : offset + DIGEST_BYTES] = create_seal(first_key + index, digest)
         self.show_slots(first_key, slots)
+
+    def store_digests(self, runs: list[range], digests: bytes, byte_count: int) -> None:
+        """Record only what `get_digests` and `get_byte_count` return for the slots of `runs`."""
+        offset = 0
+        for run in runs:
+            start, count = run.start * DIGEST_BYTES, len(run) * DIGEST_BYTES
+            self._digests[start : start + count] = digests[offset : offset + count]
+            self._lengths[run.start : run.stop] = FULL_LENGTHS[: len(run)]
+            offset += count
+        self._lengths[run.stop - 1] = (byte_count - 1 & BLOCK_OFFSET_MASK) + 1
 
     def show_slots(self, first_key: int, slots: Sequence[int]) -> None:
         """Let readers copy the published blocks in `slots`, which start with `first_key`."""
@@ -174,9 +170,10 @@ class TableWriter(Table):
 
     def get_digests(self, slots: Sequence[int]) -> bytes:
         """Return the concatenated digests of the blocks that were last published in `slots`."""
-        return b"".join(
-            [self._digests[run.start * DIGEST_BYTES : run.stop * DIGEST_BYTES] for run in group_slots(slots)]
-        )
+        digests = b""
+        for run in group_slots(slots):
+            digests += self._digests[run.start * DIGEST_BYTES : run.stop * DIGEST_BYTES]
+        return digests
 
     def get_byte_count(self, slots: Sequence[int]) -> int:
         """Return the size of the extent in `slots`. Only its last block can be short."""
@@ -187,8 +184,10 @@ class TableWriter(Table):
         mask = ((1 << len(slots)) - 1) << first_index
         row = self._find_row(chunk_id)
         if old_mask := self._block_masks[row] & mask:  # Evicted blocks whose slots have not been reused.
-            old_slots = self._row_slots[row << CHUNK_SHIFT : (row + 1) << CHUNK_SHIFT]
-            self.invalidate_slots([slot for index, slot in enumerate(old_slots) if old_mask >> index & 1])
+            indexes = range(first_index, first_index + len(slots))
+            self.invalidate_slots(
+                [self._row_slots[(row << CHUNK_SHIFT) + index] for index in indexes if old_mask >> index & 1]
+            )
             row = self._find_row(chunk_id)
         row = row or self._create_row(chunk_id)
         self._block_masks[row] |= mask

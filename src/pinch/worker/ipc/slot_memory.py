@@ -13,11 +13,11 @@ MADV_POPULATE_WRITE = 23  # Linux 5.14.
 
 
 def group_slots(slots: Sequence[int]) -> list[range]:
-    """Return `slots`, in the same order, as runs of adjacent slots."""
+    """Return the distinct `slots`, in the same order, as runs of adjacent slots."""
     if not slots:
         return []
     start, last = slots[0], slots[-1]
-    if last - start == len(slots) - 1 and (last - start < 2 or [*slots] == [*range(start, last + 1)]):
+    if last - start == len(slots) - 1 and (last - start < 2 or slots == sorted(slots)):
         return [range(start, last + 1)]
     runs, stop = [], start
     for slot in slots:
