@@ -146,17 +146,16 @@ class Fetcher:
         return True
 
     def _send_request(self, transfer: Transfer, route: Route[Source], now: float) -> None:
-        request, headers = transfer.create_request(), ""
-        if route.replica_name is None:
-            request = request._replace(
-                sharing=IS_REDIRECTED if route.replica_index is None else 0,
-                replica_index=route.replica_index,
-                chunk_size=transfer.chunk.size if route.is_cached else 0,
-            )
+        sharing = hold_milliseconds = 0
+        if route.replica_name is None and route.replica_index is None:
+            sharing = IS_REDIRECTED
+        elif transfer.may_redirect and not route.is_cached:
+            sharing, hold_milliseconds = self.sharing.get_offer(now)
+        request, headers = transfer.create_request(route, sharing, hold_milliseconds), ""
+        if sharing & ACCEPTS_PEERS and self.sharing.server is not None:
+            self.sharing.server.blocks.add_transfer(transfer, request)
+            headers = self.sharing.offer_header
         token = route.ticket or transfer.origin.capability
-        if transfer.may_redirect and not (route.is_cached or request.sharing):
-            request = self.sharing.add_offer(transfer, request, now)
-            headers = self.sharing.offer_header if request.sharing & ACCEPTS_PEERS else ""
         route.source.queued_blocks += request.block_count
         attempt = Attempt(transfer, route, request.block_count, transfer.last_send_time)
         on_outcome = functools.partial(self._end_attempt, attempt)

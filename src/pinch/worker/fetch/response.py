@@ -5,9 +5,7 @@ and a block is reported once the block table matches the manifest's chunk digest
 table. A reported block is never written again.
 """
 
-import bisect
 import contextlib
-import itertools
 from collections.abc import Callable
 
 import msgspec
@@ -68,12 +66,16 @@ class Destination:
         # Only this response writes unverified bytes here. A hedge copies each block once it is verified.
         self.direct_writer: RangeResponse | None = None
         self._views = views
-        self._view_offsets = list(itertools.accumulate(map(len, views), initial=indexes.start * BLOCK_BYTES))
+        self._start_offset = indexes.start * BLOCK_BYTES
 
     def get_view(self, offset: int) -> memoryview:
         """Return the memory from the chunk's byte at `offset` to the end of its view."""
-        index = bisect.bisect(self._view_offsets, offset) - 1
-        return self._views[index][offset - self._view_offsets[index] :]
+        start = offset - self._start_offset
+        for view in self._views:
+            if 0 <= start < len(view):
+                return view[start:]
+            start -= len(view)
+        raise IndexError(f"offset {offset} is outside the destination")
 
     def send_request(
         self,
@@ -137,7 +139,7 @@ class RangeResponse:
         destination, offset = self._destination, self._offset
         if self._missing_prefix_bytes:
             return memoryview(self._prefix)[-self._missing_prefix_bytes :]
-        if not self._is_block_needed():
+        if not self._is_block_needed(offset):
             return DISCARD_BUFFER[: BLOCK_BYTES - offset % BLOCK_BYTES]
         if self._hedge_buffer is None:
             return destination.get_view(offset)
@@ -149,15 +151,15 @@ class RangeResponse:
             if not self._missing_prefix_bytes:
                 (self._receive_table if self._outcome.status == 200 else self._receive_message)()
             return
-        is_needed = self._is_block_needed()
         self._offset += byte_count
-        if is_needed:
+        has_block = byte_count > self._offset % BLOCK_BYTES or self._offset == self._destination.chunk.size
+        if has_block and self._is_block_needed(self._offset - byte_count):
             self._verify_blocks()
 
-    def _is_block_needed(self) -> bool:
+    def _is_block_needed(self, offset: int) -> bool:
         """A request starts at or before the first unverified block, so it is never ahead of that block."""
         destination = self._destination
-        index = self._offset // BLOCK_BYTES
+        index = offset // BLOCK_BYTES
         return index == destination.verified_stop and index < destination.stop and self._outcome.error is None
 
     def _receive_table(self) -> None:
@@ -177,8 +179,6 @@ class RangeResponse:
         index, size, table = destination.verified_stop, destination.chunk.size, destination.block_table
         start = index * BLOCK_BYTES
         length = (self._offset if self._offset == size else self._offset & -BLOCK_BYTES) - start
-        if not length:
-            return
         view = (self._hedge_buffer or destination.get_view(start))[:length]
         for offset in range(0, length, BLOCK_BYTES):
             if not table.startswith(hash_block(view[offset : offset + BLOCK_BYTES]), index * DIGEST_BYTES):

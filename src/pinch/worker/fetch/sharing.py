@@ -7,13 +7,8 @@ import math
 import time
 from typing import TYPE_CHECKING
 
-from pinch.model.chunk_request import (
-    ACCEPTS_PEERS,
-    RangeRequest,
-    Redirect,
-)
+from pinch.model.chunk_request import ACCEPTS_PEERS, Redirect
 from pinch.worker.fetch.tier_settings import read_mode, read_ports
-from pinch.worker.fetch.transfer import Transfer
 
 if TYPE_CHECKING:
     from pinch.worker.fetch.peer_server import PeerServer
@@ -52,18 +47,17 @@ class Sharing:
         decay = math.exp((self._rate_time - now) / RATE_WINDOW_SECONDS)
         self._recent_blocks, self._rate_time = self._recent_blocks * decay + block_count, now
 
-    def add_offer(self, transfer: Transfer, request: RangeRequest, now: float) -> RangeRequest:
-        """Return the request with what this worker accepts, and how long it can serve the blocks."""
+    def get_offer(self, now: float) -> tuple[int, int]:
+        """Return what this worker accepts, and for how many milliseconds it can serve a request's blocks."""
         sharing = self._mode & ~ACCEPTS_PEERS if self.are_peers_paused(now) else self._mode
         hold_seconds = 0.0
         if self.server is not None and sharing & ACCEPTS_PEERS:
-            self.server.blocks.add_transfer(transfer, request)
             hold_seconds = min(
                 HOLD_SHARE * self._memory_slot_count * RATE_WINDOW_SECONDS / self._recent_blocks,
                 max(now - self._start_time, MIN_HOLD_LIMIT_SECONDS),  # A young run may end soon.
                 MAX_HOLD_SECONDS,
             )
-        return request._replace(sharing=sharing, hold_milliseconds=int(hold_seconds * 1000))
+        return sharing, int(hold_seconds * 1000)
 
     def accept_redirect(self, redirect: Redirect, local_host: str, now: float) -> None:
         self._active_until = now + ACTIVE_SECONDS

@@ -112,7 +112,7 @@ class Transfer(msgspec.Struct, eq=False):
                 is_paused |= now - data_times[source] < MAX_DATA_GAP_SECONDS
         self.awaited_since = min(self.awaited_since + is_paused * elapsed_seconds, now)
 
-    def create_request(self) -> RangeRequest:
+    def create_request(self, route: Route[Source], sharing: int, hold_milliseconds: int) -> RangeRequest:
         return RangeRequest(
             self.origin.dataset_id,
             self.chunk.digest.hex(),
@@ -120,6 +120,10 @@ class Transfer(msgspec.Struct, eq=False):
             len(self.missing_indexes),
             self.origin.cluster_map.epoch,
             not self.is_demand,
+            sharing,
+            hold_milliseconds,
+            route.replica_index,
+            self.chunk.size if route.is_cached else 0,
         )
 
 
