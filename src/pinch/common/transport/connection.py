@@ -34,10 +34,10 @@ if TYPE_CHECKING:
 MAX_HEAD_BYTES = 16 << 10
 TLS_RECORD_BYTES = 16 << 10
 HEAD_READ_BYTES = 4 << 10  # What follows a head in this buffer is copied to the handler.
-MAX_READ_BYTES = 320 << 10  # A handler gets the bytes while they are in the CPU's cache.
-BYTES_PER_EVENT = 1 << 20
+MAX_READ_BYTES = 1 << 20
+BYTES_PER_EVENT = 2 << 20
 MIN_WATERMARK_BYTES = 64 << 10
-MAX_WATERMARK_BYTES = 512 << 10
+MAX_WATERMARK_BYTES = 1 << 20
 MAX_DEFERRAL_SECONDS = 0.01
 TCP_INFO_MIN_RTT = slice(148, 152)  # In microseconds.
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)

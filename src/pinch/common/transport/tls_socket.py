@@ -8,6 +8,7 @@ itself would take 50 ms to import, copy each record again, and check no host nam
 import contextlib
 import functools
 import ipaddress
+import mmap
 import socket
 import ssl
 import threading
@@ -15,7 +16,7 @@ from typing import Any, NoReturn
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
 
-RECEIVE_BYTES = 256 << 10
+RECEIVE_BYTES = 1 << 20
 MAX_SEND_BYTES = 64 << 10
 
 ffi, lib = Binding.ffi, Binding.lib
@@ -37,7 +38,7 @@ class ReceiveBuffer(threading.local):
     """The sockets of one thread share it, so that an idle connection holds no ciphertext."""
 
     def __init__(self) -> None:
-        self.data = bytearray(RECEIVE_BYTES)
+        self.data = mmap.mmap(-1, RECEIVE_BYTES, mmap.MAP_PRIVATE)  # Only used pages take memory.
         self.pointer = ffi.from_buffer(self.data)
 
 
