@@ -305,25 +305,6 @@ def test_working_set_within_the_budget_stays_cached_while_spills_lag(predictor_n
     assert result.fetched_blocks <= 1.5 * result.distinct_blocks
 
 
-def test_full_disk_tier_keeps_its_content_in_a_scan_and_replaces_it_for_a_loop():
-    budget = divide_budget(64 * MIB, 16 * MIB)
-    scheduler = Scheduler(budget)
-
-    def read_range(keys):
-        for start in keys[::16]:
-            read_blocks(scheduler, range(start, start + 16))
-
-    def count_cached_blocks(keys):
-        return sum(scheduler.cache.find_absent_key(range(key, key + 1)) is None for key in keys)
-
-    read_range(range(4096))
-    assert count_cached_blocks(range(budget.disk_slot_count)) > budget.disk_slot_count / 4
-    loop_keys = range(8192, 8192 + 640)
-    for _ in range(3):
-        read_range(loop_keys)
-    assert count_cached_blocks(loop_keys) == len(loop_keys)
-
-
 def test_large_tier_still_spills_to_a_slow_disk():
     """Only a job can show that the disk is fast again."""
     scheduler = Scheduler(divide_budget(1024 * MIB, 512 * MIB))

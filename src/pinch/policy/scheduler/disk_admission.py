@@ -1,15 +1,13 @@
 """Decides whether a block without a predicted use may replace another in a full disk tier.
 
 If reads are spread evenly over more than the cache holds, a replacement costs a write and gains no hit.
-That is the case while the blocks that were replaced are read about as often as those that stayed,
-and while the stored ones are not read at all, as in a scan (journal/small-transfers.md).
+That is the case while the blocks that were replaced are read about as often as those that stayed.
 """
 
 from pinch.policy.scheduler.masks import BlockQueue
 
 MIN_HIT_RATIO = 0.5  # The reads of a replaced block, relative to those of a stored one.
 MIN_GHOST_HIT_COUNT = 8
-MIN_HIT_SHARE = 1 / 64  # Of the blocks that were not read from memory.
 SAMPLE_INTERVAL = 8  # One of this many extents is always admitted, so that the measurement continues.
 
 
@@ -37,10 +35,7 @@ class DiskAdmission:
         self._read_count += (loaded | fetched).bit_count()
         if self._read_count >= self._slot_count // 2:
             min_count = MIN_HIT_RATIO * self._hit_count * self._ghosts.block_count / self._slot_count
-            has_no_reuse = self._hit_count < MIN_HIT_SHARE * self._read_count
-            self.is_content_kept = has_no_reuse or self._ghost_hit_count >= max(
-                min_count, MIN_GHOST_HIT_COUNT
-            )
+            self.is_content_kept = self._ghost_hit_count >= max(min_count, MIN_GHOST_HIT_COUNT)
             self._hit_count //= 2
             self._ghost_hit_count //= 2
             self._read_count //= 2
