@@ -88,10 +88,9 @@ class MemoryMonitor:
         scheduler, cache = self._scheduler, self._scheduler.cache
         if scheduler.block_clock != self._block_clock or scheduler.request_count:
             self._block_clock, self._read_time = scheduler.block_clock, now
-        # An active run would allocate the pages of freed slots again at once.
-        if cache.in_flight_count or cache.spilling_count or now - self._read_time <= IDLE_SECONDS:
+        if cache.in_flight_count or cache.spilling_count:
             return
-        if cache.memory_block_count:
+        if now - self._read_time > IDLE_SECONDS and cache.memory_block_count:
             cache.spill_all_blocks()
             if cache.spilling_count:
                 self._on_resize()
