@@ -330,6 +330,24 @@ def test_inherited_file_stays_readable_after_the_stop(cluster, tmp_path, holder)
     cluster.run_pinch("delete", version.label)
 
 
+def test_short_read_waits_for_the_agent_that_follows_an_unmount(cluster, tmp_path):
+    """Once the first agent has exited, the server's path for cached reads finds no cache."""
+    content = create_random_bytes(12 << 20, 4)
+    version = cluster.publish_files({"data.bin": content})
+    code = "f = open('data.bin', 'rb', 0); print(f.read(9).hex()); input(); print(f.read(9).hex())"
+    with start_mount(cluster, version, tmp_path) as process:
+        server = get_helpers(process)[1]
+        reader = subprocess.Popen([sys.executable, "-uc", code], cwd=tmp_path / "data", **PIPES)
+        try:
+            assert reader.stdout.readline().decode().strip() == content[:9].hex()
+            detach_mount(str(tmp_path / "data"))
+            process.wait(TIMEOUT_SECONDS)
+            wait_until(lambda: not any("memfd:pinch-cache" in item.path for item in server.memory_maps()))
+            assert reader.communicate(b"\n", TIMEOUT_SECONDS)[0].decode().strip() == content[9:18].hex()
+        finally:
+            reader.kill()
+
+
 def test_working_directory_stays_readable_after_the_stop(cluster, version, tmp_path):
     with start_mount(cluster, version, tmp_path) as process:
         command = ["sh", "-c", "read line; cat data.bin result"]

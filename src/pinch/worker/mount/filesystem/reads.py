@@ -77,15 +77,15 @@ class ReadOperation:
         else:
             return False
         reader, length = self._reader, size if offset + size <= file_bytes else file_bytes - offset
-        arena, file_id = reader.client.arena, reader.file_id_base + node_id - 1
-        data = arena.copy_range(file_id, offset, length, join_pieces) if length > 0 else b""
-        if data is None or arena.failure_flag[0]:
-            return False
-        if direct and data:
-            try:
-                reader.record_read(direct.file, offset, length, thread_id)
-            except PinchError:  # `read_file` meets it again, and its caller handles it.
+        try:
+            arena, file_id = reader.client.arena, reader.file_id_base + node_id - 1
+            data = arena.copy_range(file_id, offset, length, join_pieces) if length > 0 else b""
+            if data is None or arena.failure_flag[0]:
                 return False
+            if direct and data:
+                reader.record_read(direct.file, offset, length, thread_id)
+        except PinchError:  # The agent is lost. `read_file` meets that again, and its caller handles it.
+            return False
         kernel.send_reply(descriptor, unique, data)
         if direct:
             self.scans.record_direct_read(node_id, offset, size)
