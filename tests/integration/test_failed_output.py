@@ -104,6 +104,13 @@ def test_hard_links_and_deleted_open_files_of_an_earlier_run_stay_intact(cluster
     assert (tmp_path / "x").samefile(tmp_path / "y")
 
 
+@pytest.mark.parametrize("removal", ["mv a b; rm b", "mv a b; echo 3 > c; mv c b", "mv other a"])
+def test_open_file_stays_readable_after_its_patch_is_removed(cluster, tmp_path, removal):
+    version = cluster.publish_files({"a": b"1\n" * 100_000, "other": b"other"})
+    script = f"exec 3< a; echo 2 >> a; {removal}; tail -c 4 <&3"
+    assert run_shell(cluster, version, tmp_path, script).stdout == "1\n2\n"
+
+
 def test_writes_before_a_full_disk_are_rejected(cluster, version, tmp_path):
     run = " ".join([*PINCH_COMMAND, "run", version.label, "--output-directory", str(tmp_path), "--", "sh -c"])
     script = f"""

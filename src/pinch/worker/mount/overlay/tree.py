@@ -222,8 +222,10 @@ class Overlay:
         """Sync and remove the members of `unsynced_patches` or `unsynced_rewrites`."""
         while nodes:
             if (node := nodes.pop()).exists:
+                was_open = node.descriptor is not None  # As after `_prepare_removal`.
                 os.fsync(self.get_descriptor(node))
-                self.release_descriptor(node)
+                if not was_open:
+                    self.release_descriptor(node)
 
     def _save_renames(self) -> None:
         """Call this before a name changes on disk, where it could hide an entry under its recorded name."""
