@@ -61,16 +61,16 @@ A listing depends on its entries' content as well as their attributes: after REA
 
 ## Processes without the run's variables
 
-A child under `env -i` starts an agent of its own, so `--stale-on` omitted its task. Such a reader now finds the log among the descriptors of the supervisors above it, and appends the
-version that it opens. The task is stale on every other version of that dataset, also if the dataset is none of its inputs. These were rejected without a prototype:
+A child under `env -i` started an agent of its own, so `--stale-on` omitted its task. Such a process is now refused if a task's supervisor is among its ancestors.
 
-| Option | Defect |
+| Option | Result |
 |---|---|
+| The child appends its version to the log, which it finds among the supervisor's descriptors (9e687226) | Built, and replaced. A tester's child in its own user namespace, as under `apptainer --cleanenv`, could not read those descriptors |
 | The child joins the run | `env -u PINCH_AGENT` is the documented way to leave a run, and the two look alike |
-| A message to the run's agent | An abstract socket is unreachable from another network namespace, and every run would pay for it |
-| Marking the log incomplete | That says nothing about a dataset that only the child opens |
+| A message to the run's agent or supervisor | An abstract socket is unreachable from another network namespace, so it would need the refusal too |
+| **A refusal, by the supervisor's process name** | The name is readable from any user and network namespace. The remedy is to pass one variable |
 
-A process that cannot see the supervisor, as in another PID namespace, and lacks the variables too is still unrecorded. `pinch provenance` does not name such a version.
+A process that cannot see the supervisor, as in another PID namespace, and lacks the variable too is still unrecorded.
 
 ## Time
 

@@ -11,7 +11,6 @@ from tests.support.studies import Study
 from tests.support.trees import create_random_bytes, write_tree
 
 PINCH = shlex.join(PINCH_COMMAND)
-CLEARED_ENVIRONMENT = "env -i PINCH_CONFIG=$PINCH_CONFIG HOME=$TMPDIR PATH=$PATH"
 FILES = {
     "same/large": create_random_bytes(5000, 1),
     "same/small": b"same",
@@ -26,12 +25,6 @@ FILES = {
 
 def run_python(code):
     return shlex.join([sys.executable, "-c", f"import pinch, pickle; d = pinch.open(); {code}"])
-
-
-def create_separate_read(reference):
-    """Return a command that reads through a handle, with none of the run's variables."""
-    code = "import pinch, sys; pinch.open(sys.argv[1]).open('edited/small').read()"
-    return f"{CLEARED_ENVIRONMENT} {shlex.join([sys.executable, '-c', code])} {reference}"
 
 
 STALE_SCRIPTS = {
@@ -52,11 +45,6 @@ STALE_SCRIPTS = {
     "handle-link": run_python("d.open('same-link').read()"),
     "url": run_python("import fsspec; fsspec.filesystem('pinch').glob(d.get_url('grown/*'))"),
     "cat": f"{PINCH} cat $PINCH_VERSION/edited/small",
-    "cleared-handle": create_separate_read("$PINCH_VERSION"),
-    "cleared-cat": f"{CLEARED_ENVIRONMENT} {PINCH} cat $PINCH_VERSION/edited/small",
-    "cleared-export": f"{CLEARED_ENVIRONMENT} {PINCH} export $PINCH_VERSION/edited copy",
-    "cleared-run": f"{CLEARED_ENVIRONMENT} {PINCH} run $PINCH_VERSION -- cat {{data}}/edited/small",
-    "cleared-daemon": f"setsid --wait {create_separate_read('$PINCH_VERSION')}",
     # These read no changed path, but Pinch cannot know that.
     "pickle": run_python("pickle.dumps(d)"),
     "export": f"{PINCH} export $PINCH_VERSION/same copy",
@@ -147,16 +135,18 @@ def test_every_input_of_a_task_is_recorded(study, source, cluster):
     assert "as an input" in study.call_command("tasks", "--stale-on", unused.label, status=2).stderr
 
 
-def test_dataset_that_only_a_process_without_the_variables_reads_is_recorded(study, source, cluster):
-    other = cluster.publish_files({"edited/small": b"same"})
-    read = create_separate_read(study.version.label)
-    study.run_task("separate", read, version=other)
-    study.run_task("incomplete", f"{read}; {run_python('pickle.dumps(d)')}", version=other)
-    study.run_task("unrelated", "cat $D/edited/small", version=other)
-    corrected = publish_correction(study, source)
-    assert study.list_tasks("--stale-on", corrected.label) == ["incomplete", "separate"]
-    study.run_task("separate", create_separate_read(corrected.label), version=other)
-    assert study.list_tasks("--stale-on", corrected.label) == ["incomplete"]
+@pytest.mark.parametrize("prefix", ["", "setsid --wait", "unshare --user --map-root-user"])
+def test_process_of_a_task_cannot_use_a_dataset_without_the_agent(study, prefix):
+    label, code = study.version.label, "import pinch, sys; pinch.open(sys.argv[1]).open('same/small').read()"
+    for command in (
+        shlex.join([sys.executable, "-c", code, label]),
+        f"{PINCH} cat {label}/same/small",
+        f"{PINCH} export {label}/same $(mktemp -d)",
+        f"{PINCH} run {label} --no-mount true",
+    ):
+        cleared = f"{prefix} env -i PINCH_CONFIG=$PINCH_CONFIG HOME=$TMPDIR PATH=$PATH"
+        script = f"if {cleared} {command}; then exit 1; fi; {cleared} PINCH_AGENT=$PINCH_AGENT {command}"
+        assert "belongs to a study's task" in study.run_task("task", script).stderr
 
 
 def test_mixed_inputs_are_committed_only_without_a_stale_task(study, source):

@@ -72,10 +72,11 @@ class AttemptProcess:
         from pinch.tools.studies.upload import upload_results
 
         try:
+            log_descriptor = self._log_descriptor if end.has_complete_log else None
             registration = (
                 self._registration if end.outcome.wall_seconds < MAX_REGISTRATION_AGE_SECONDS else None
             )
-            upload_results(self._config, self._task, attempt, end, self._log_descriptor, registration)
+            upload_results(self._config, self._task, attempt, end, log_descriptor, registration)
         except (PinchError, OSError) as error:
             is_unavailable = isinstance(error, UnavailableError)
             text = f"cannot record the task's results: {error}".encode(errors="backslashreplace").decode()

@@ -5,7 +5,7 @@ import zlib
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
-from pinch.common.errors import FormatError, NotFoundError, UsageError
+from pinch.common.errors import FormatError, NotFoundError
 from pinch.common.transport.client import MetadataClient
 from pinch.tools.cluster.administration import fetch_versions
 from pinch.tools.datasets.diff import iterate_changes
@@ -23,11 +23,9 @@ from pinch.worker.ipc.path_log import (
     get_parent_depth,
     widen_dependency,
 )
-from pinch.worker.ipc.supervisors import SEPARATE_USE
 
 MAX_ENCODED_BYTES = 16 << 10
 READ_BYTES = 1 << 20
-INCOMPLETE = b"?"  # A dependency on every path of every input.
 ABSENT_RESULT_REASON = "the latest version lacks its committed result"
 
 
@@ -40,14 +38,6 @@ class TaskInputs(NamedTuple):
         inputs = self.writer.inputs.items()
         return next((item for item in inputs if item[0].partition("@")[0] == dataset_name), None)
 
-    def decode_dependencies(self) -> list[bytes]:
-        if self.dependencies is None:
-            return [INCOMPLETE]
-        try:
-            return zlib.decompress(self.dependencies).split(TERMINATOR)
-        except zlib.error as error:
-            raise FormatError(f"the record of a task's paths is malformed: {error}") from None
-
 
 def _iterate_records(descriptor: int) -> Iterator[list[bytes]]:
     rest, offset = b"", 0
@@ -57,9 +47,9 @@ def _iterate_records(descriptor: int) -> Iterator[list[bytes]]:
         yield records
 
 
-def encode_path_log(descriptor: int, is_complete: bool = True) -> bytes:
+def encode_path_log(descriptor: int) -> bytes:
     """The deepest paths are replaced with their directories' subtrees until the result is small."""
-    dependencies = set() if is_complete else {INCOMPLETE}
+    dependencies: set[bytes] = set()
     encoded = b""
     for records in _iterate_records(descriptor):
         dependencies.update(records)
@@ -71,8 +61,6 @@ def encode_path_log(descriptor: int, is_complete: bool = True) -> bytes:
 
 
 def _widen_deepest(dependencies: set[bytes]) -> set[bytes]:
-    if not any(b"/" in item for item in dependencies):
-        raise UsageError("the task has opened too many versions without its agent to record them")
     max_depth = get_parent_depth(dependencies)
     return {widen_dependency(item, max_depth) for item in dependencies}
 
@@ -101,39 +89,34 @@ async def find_stale_tasks(
         new_tree = VersionTree(fetcher)
         name = new_tree.version.dataset_name
         versions = {item.manifest_digest: item for item in await fetch_versions(metadata, name)}
-        new_references = {new_tree.version.label, f"{name}@{new_tree.version.manifest_digest}"}
+        readers = [(task, found) for task in tasks if (found := task.find_input(name))]
+        if not readers and not absent_names:
+            raise NotFoundError(f"no result of the study has the dataset {name!r} as an input")
         broken_by_digest: dict[str, set[bytes]] = {}
         reasons = dict.fromkeys(absent_names, ABSENT_RESULT_REASON)
-        is_used = bool(absent_names)
-        for task in tasks:
-            task_name, dependencies = task.writer.task_name, task.decode_dependencies()
-            references, found = _list_separate_uses(dependencies, name), task.find_input(name)
-            is_used |= bool(references or found)
-            if old_references := references - new_references:
-                reasons[task_name] = f"a process has opened {min(old_references)} without the run's agent"
-            if found is None or found[1] == new_tree.version.manifest_digest:
+        for (writer, dependencies), (label, digest) in readers:
+            if digest == new_tree.version.manifest_digest:
                 continue
-            label, digest = found
             if digest not in versions:
-                reasons[task_name] = f"its input {label} is deleted"
-            elif INCOMPLETE in dependencies:
-                reasons[task_name] = "the record of its paths is incomplete"
+                reasons[writer.task_name] = f"its input {label} is deleted"
+            elif dependencies is None:
+                reasons[writer.task_name] = "the record of its paths is incomplete"
             else:
                 if digest not in broken_by_digest:
                     old_tree = VersionTree(fetcher, versions[digest])
                     broken_by_digest[digest] = await _list_broken_dependencies(old_tree, new_tree)
                 # The kernel needs no lookup for the attributes of a mount's root.
-                used = [create_dependency(LOOKUP, name, b""), *dependencies]
+                used = [create_dependency(LOOKUP, name, b""), *_decode_dependencies(dependencies)]
                 if broken := broken_by_digest[digest].intersection(used):
-                    reasons[task_name] = _describe_dependency(max(broken, key=len))
-        if not is_used:
-            raise NotFoundError(f"no result of the study has the dataset {name!r} as an input")
+                    reasons[writer.task_name] = _describe_dependency(max(broken, key=len))
         return new_tree.version.label, reasons
 
 
-def _list_separate_uses(dependencies: list[bytes], dataset_name: str) -> set[str]:
-    references = (os.fsdecode(item[1:]) for item in dependencies if item.startswith(SEPARATE_USE))
-    return {reference for reference in references if reference.partition("@")[0] == dataset_name}
+def _decode_dependencies(encoded: bytes) -> list[bytes]:
+    try:
+        return zlib.decompress(encoded).split(TERMINATOR)
+    except zlib.error as error:
+        raise FormatError(f"the record of a task's paths is malformed: {error}") from None
 
 
 def _describe_dependency(dependency: bytes) -> str:

@@ -16,7 +16,6 @@ from pinch.tools.studies.messages import RunEnd, RunStart, TaskIdentity
 from pinch.worker.ipc.enclosing_run import EnclosingRun
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, Report, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
-from pinch.worker.ipc.supervisors import PATH_LOG_PREFIX
 from pinch.worker.outputs.record import RunSummary
 from pinch.worker.outputs.state import load_state
 from pinch.worker.run.plan import RunOptions
@@ -45,7 +44,7 @@ class TaskLauncher:
         """Fork the attempt's process, before the launcher enters a namespace. Return the agent's settings."""
         identity = TaskIdentity(*self._names, os.urandom(16).hex(), settings.stall_timeout)
         directory = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
-        log_path, descriptors = os.fsencode(f"{directory}/{PATH_LOG_PREFIX}{identity.attempt_id}"), []
+        log_path, descriptors = os.fsencode(f"{directory}/pinch-paths-{identity.attempt_id}"), []
         try:
             descriptors.append(os.open(log_path, os.O_RDONLY | os.O_CREAT | os.O_EXCL, 0o600))
         except OSError:
@@ -60,7 +59,8 @@ class TaskLauncher:
             process.serve_launcher()
 
         self._process = Child(serve_attempt, *descriptors)
-        # The log stays open: the supervisor inherits it, for `log_separate_use`.
+        for descriptor in descriptors:
+            os.close(descriptor)
         return msgspec.structs.replace(settings, path_log=log_path)
 
     def begin_attempt(self) -> None:

@@ -73,9 +73,7 @@ def upload_results(
             attempt_number=attempt.number,
             attempt_id=task.attempt_id,
         )
-        dependencies = (
-            None if log_descriptor is None else encode_path_log(log_descriptor, end.has_complete_log)
-        )
+        dependencies = None if log_descriptor is None else encode_path_log(log_descriptor)
         extra_items = [create_item(DEPENDENCIES_PREFIX + writer.compute_id(), dependencies)]
 
         async def store_results(metadata: MetadataClient) -> None:

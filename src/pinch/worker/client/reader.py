@@ -38,7 +38,6 @@ from pinch.worker.ipc.messages import (
     Release,
     ReportFailure,
 )
-from pinch.worker.ipc.supervisors import log_separate_use
 
 DECODED_PAGE_COUNT = 16
 HINT_BATCH_SIZE = 2048
@@ -193,7 +192,6 @@ class VersionReader:
         self.label, self.manifest_digest = opened.version.label, opened.version.manifest_digest
         self.run_id = opened.run_id
         self.file_id_base = opened.file_id_base
-        log_separate_use(self.label, opened.path_log)
         self._get_page_data: Callable[[ChunkReference], bytes] = self._fetch_page_data
         get_page = functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page)
         self.manifest = Manifest(self.version.root, get_page, self._report_error)

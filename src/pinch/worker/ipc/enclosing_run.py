@@ -23,7 +23,7 @@ from pinch.worker.ipc.messages import (
     RunEndedError,
 )
 from pinch.worker.ipc.pins import VERSION_VARIABLE, Pins, find_label, read_inherited_pins
-from pinch.worker.ipc.supervisors import log_separate_use
+from pinch.worker.ipc.supervisors import check_outside_task
 
 # The agent addresses of all runs from whose analyses a process descends, the outermost first.
 RUNS_VARIABLE = "PINCH_RUNS"
@@ -63,7 +63,7 @@ class EnclosingRun(msgspec.Struct, frozen=True):
     ) -> PinnedReference:
         """Return the run's version for `reference`, if it has one. Raises UsageError for another version.
 
-        `uses_agent` states that the caller reads the version only through an agent.
+        `uses_agent` states that the caller reads the version only through the run's agent.
         """
         name = parse_reference(reference)[0]
         if self.agent_address:
@@ -76,13 +76,12 @@ class EnclosingRun(msgspec.Struct, frozen=True):
             except NotFoundError:  # The command's own cluster may have it, and otherwise says so.
                 return PinnedReference(reference)
             except (AgentLostError, RunEndedError, AuthorizationError):
-                pass  # The run has ended or is on another machine, or the command has another token.
-        label = find_label(self.pins, reference)
-        if not label and name in self.pins:
+                check_outside_task()  # The run has ended or is elsewhere, or the command has another token.
+        if label := find_label(self.pins, reference):
+            return PinnedReference(label)
+        if name in self.pins:
             raise create_version_error(self.pins[name], reference)
-        if not uses_agent:
-            log_separate_use(label or reference)
-        return PinnedReference(label or reference)
+        return PinnedReference(reference)
 
     def check_failure(self) -> None:
         """Raise UnavailableError if the run has failed: its analysis may have ignored a failed read."""
@@ -140,7 +139,9 @@ def get_launcher_agent_address() -> str:
 
 
 def find_enclosing_run() -> EnclosingRun:
-    return EnclosingRun(get_launcher_agent_address(), read_inherited_pins())
+    if not (address := get_launcher_agent_address()):
+        check_outside_task()
+    return EnclosingRun(address, read_inherited_pins())
 
 
 def pin_reference(reference: str, config: ClientConfig) -> str:

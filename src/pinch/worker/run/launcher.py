@@ -147,6 +147,7 @@ class Launcher:
             self._address,
             self._plan.background_timeout_seconds,
             OutputFiles(directories, self._results.path),
+            is_task=bool(self._settings.path_log),
         )
 
     def run_analysis(self, search_paths: dict[str, str], broker: MemoryBroker | None) -> AnalysisEnd:
