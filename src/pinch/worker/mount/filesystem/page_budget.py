@@ -15,7 +15,7 @@ from pinch.worker.mount.filesystem.page_tables import PageTable, count_cached_by
 
 MIN_CAPACITY_BYTES = 256 << 10  # Without a grant. The budget's part for metadata has this much slack.
 MAX_RANGE_BYTES = 128 << 10  # The kernel ignores the rest of a longer POSIX_FADV_WILLNEED.
-INITIAL_REQUEST_BYTES = 8 << 20
+INITIAL_REQUEST_BYTES = 12 << 20  # Pushes get half of it.
 KEPT_SHARE, SWEEP_SHARE = 1 / 2, 3 / 4  # Of the capacity: after a sweep, and when one starts.
 # The request doubles when this share of the recent faults is on dropped pages, as for many rows read in turn.
 MAX_REFAULT_SHARE, REFAULT_WEIGHT = 1 / 4, 1 / 32
