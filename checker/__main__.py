@@ -38,9 +38,7 @@ def build_parser() -> argparse.ArgumentParser:
     clients.add_argument("--recording-mib", type=int, default=12, help="a version has three recordings")
     clients.add_argument("--budgets-mib", type=int, nargs="+", default=[4, 6, 16])
     clients.add_argument("--memory-cgroup", metavar="DIRECTORY", help="adds runs that have a disk tier")
-    clients.add_argument(
-        "--clients", nargs="*", choices=CLIENTS, default=list(CLIENTS), help="further clients"
-    )
+    clients.add_argument("--clients", nargs="*", choices=CLIENTS, help="further clients")
     clients.add_argument("--herd-size", type=int, default=12, help="six of these runs get a fault")
     clients.add_argument("--herd-period", type=float, default=20, metavar="SECONDS")
     clients.add_argument("--seconds", type=float, default=300, help="the duration of the load")
@@ -51,6 +49,7 @@ def build_parser() -> argparse.ArgumentParser:
         "--isolate", action="store_true", help="add TLS and partitions, in a network namespace"
     )
     remote = argparse.ArgumentParser(add_help=False, parents=[clients])
+    remote.set_defaults(isolate=False)
     remote.add_argument("--config", type=parse_path, required=True, help="an administrator's client.toml")
 
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
@@ -100,6 +99,7 @@ def create_load(pinch: Pinch, arguments: argparse.Namespace) -> Load:
         {name: CLIENTS[name] for name in arguments.clients},
         arguments.herd_size,
         arguments.herd_period,
+        arguments.isolate,
     )
     return Load(pinch, History(arguments.directory / "history.jsonl"), arguments.directory, options)
 
@@ -116,6 +116,10 @@ def main() -> int:
     arguments = parser.parse_args()
     if arguments.command == "check":
         return check_histories(arguments.histories)
+    if arguments.clients is None:
+        arguments.clients = [name for name in CLIENTS if arguments.isolate or name != "workers"]
+    elif "workers" in arguments.clients and not arguments.isolate:
+        parser.error("--clients workers needs --isolate")
     is_local = arguments.command in ("run", "upgrade")
     needs_publisher = is_local or arguments.readers or set(arguments.clients) - {"herd", "tokens"}
     if needs_publisher and not arguments.publishers:

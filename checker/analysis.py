@@ -26,6 +26,7 @@ SUBJECTS = ("sub-01", "sub-02", "sub-03")
 ROW_BYTES = 770
 NPY_HEADER_BYTES = 128
 INTERFACES = ("mount", "mmap", "handles")
+GATEWAY_INTERFACES = ("http", "s3")
 PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk", "records")
 # These need a tree with channels and frames, and one much larger than the budget.
 FORKED_PATTERNS = ("forked", "scans", "remapped", "pool")
@@ -35,6 +36,7 @@ LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windo
 LARGE_PATTERNS += (*MAPPED_PATTERNS, "scans")
 EVENTS_PATH = "events.csv"
 SYS_CACHESTAT = 451
+MAX_READAHEAD_BYTES = 1 << 20
 CHANNEL_COUNT = 12
 FRAME_TABLE_PATH = "frames.txt"
 FRAME_PATHS = [f"frames/{row:02}.{column:02}.dat" for row in range(20) for column in range(15)]
@@ -65,6 +67,8 @@ class Analysis:
             import pinch
 
             self.source = pinch.open(version, **open_options)
+        elif interface in GATEWAY_INTERFACES:
+            self.source = runpy.run_path(Path(__file__).with_name("gateway_source.py"))["GatewaySource"]()
         else:
             self.source = MountSource()
 
@@ -115,6 +119,12 @@ class Analysis:
             self.log("stat", path, status.st_size, stat.S_IMODE(status.st_mode), status.st_mtime_ns)
             self.read_ranges(path, [(start, 5 << 20) for start in range(0, status.st_size + 1, 5 << 20)], 0)
 
+    def walk_objects(self):
+        sizes = self.source.list_objects()
+        self.log("objects", sizes)
+        for path, size in sizes.items():
+            self.read_ranges(path, [(0, size + 1)], 0)
+
     def read_recording(self, subject, pattern):
         path = f"{subject}/recording.bin"
         size = self.get_size(path)
@@ -164,6 +174,32 @@ class Analysis:
                 self.log("read", path, offset, length, length, zlib.crc32(mapping[offset : offset + length]))
                 after_read()
                 time.sleep(0.005)
+
+    def read_shuffled_windows(self):
+        """Read in an order that a trace or lookahead predicts, and log each window that was pushed.
+
+        A page counts as pushed if it entered the page cache beyond the readahead of the last three reads.
+        """
+        import numpy as np
+
+        path, length = f"{self.random.choice(SUBJECTS)}/recording.bin", self.random.choice([9000, 40_000])
+        mapping = np.memmap(os.path.join(self.source.root, path), mode=self.random.choice("rc"))
+        offsets = list(range(8192, len(mapping) - length, 1 << 17))
+        self.random.shuffle(offsets)
+        page_offsets = np.arange(0, len(mapping), mmap.PAGESIZE)
+        is_pushed, was_resident = np.zeros(len(page_offsets), bool), np.ones(len(page_offsets), bool)
+        states, mincore = np.zeros(len(page_offsets), np.uint8), ctypes.CDLL(None).mincore
+        for index, offset in enumerate(offsets):
+            mincore(*map(ctypes.c_void_p, (mapping.ctypes.data, len(mapping), states.ctypes.data)))
+            is_resident = (states & 1).astype(bool)
+            is_new = is_resident & ~was_resident
+            for read_offset in offsets[max(index - 3, 0) : index]:
+                is_new &= abs(page_offsets - read_offset) > MAX_READAHEAD_BYTES + length
+            is_pushed, was_resident = is_pushed & is_resident | is_new, is_resident
+            self.log("read", path, offset, length, length, zlib.crc32(mapping[offset : offset + length]))
+            if is_pushed[offset // mmap.PAGESIZE]:
+                self.log("pushed", time.time())
+            time.sleep(0.008)
 
     def remap_during_faults(self):
         """Map a file repeatedly while a fork faults on it. `mmap` holds the mmap lock and waits for pages."""
@@ -276,7 +312,11 @@ class Analysis:
 
     def run_pattern(self, pattern):
         self.call_guarded(self.read_identity)
-        if pattern == "walk":
+        if (pattern, self.interface) == ("walk", "s3"):
+            self.call_guarded(self.walk_objects)
+        elif pattern == "rerun":
+            self.call_guarded(self.read_shuffled_windows)
+        elif pattern == "walk":
             self.call_guarded(self.walk_directory, "")
         elif pattern == "writes":
             self.call_guarded(self.write_files)

@@ -16,6 +16,7 @@ from checker.cluster import LocalCluster, Node
 from checker.commands import wait_until
 from checker.damage import DAMAGE_KINDS, LARGE_FILE_BYTES, damage_files, restore_files
 from checker.disks import DISK_FAULT_KINDS, LoopDisk, fill_disk
+from checker.firewall import drop_packets
 from checker.load import Load
 from checker.runs import RunPlan
 
@@ -95,21 +96,14 @@ class FaultInjector:
 
     def partition_node(self, node: Node, is_one_way: bool, seconds: float) -> None:
         """Drop what `node` sends and, unless `is_one_way`, what it would receive on its connections."""
-        rules = f"meta skgid {node.group_id} drop;"
+        matches = [f"meta skgid {node.group_id}"]
         listeners = subprocess.run(["ss", "-Htanp"], capture_output=True, text=True, check=True).stdout
         pids = subprocess.run(["pgrep", "-g", str(node.process.pid)], capture_output=True, text=True).stdout
         for line in [] if is_one_way else listeners.splitlines():
             if any(f"pid={pid}," in line for pid in pids.split()):
-                rules += f" tcp dport {line.split()[3].rpartition(':')[2]} drop;"
-        # The input hook drops silently; the output hook would report EPERM to the sender.
-        rules = rules.replace("drop;", "meta mark set 1;")
-        table = (
-            f"table inet checker {{ chain output {{ type filter hook output priority 0; {rules} }};"
-            " chain input { type filter hook input priority 0; meta mark 1 drop; }; }\n"
-        )
-        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
-        time.sleep(seconds)
-        subprocess.run(["nft", "delete", "table", "inet", "checker"], check=True)
+                matches.append(f"tcp dport {line.split()[3].rpartition(':')[2]}")
+        with drop_packets("checker", matches):
+            time.sleep(seconds)
 
     def pause_etcd(self, node: Node, seconds: float) -> None:
         """The replica keeps accepting requests, which its etcd executes late."""

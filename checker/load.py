@@ -23,6 +23,7 @@ PUBLISH_ATTEMPT_COUNT = 5
 RETAINED_VERSION_COUNT = 2
 LARGE_RECORDING_FACTOR = 4
 GENERATIONS_PER_LOAD = 1_000_000
+LARGE_VERSION_CLIENTS = {"patterns", "computed", "pushes", "workers"}
 
 
 @dataclass(frozen=True)
@@ -36,6 +37,7 @@ class LoadOptions:
     clients: dict[str, Callable[["Load", random.Random], None]]
     herd_size: int
     herd_period: float
+    is_isolated: bool
 
 
 class Load:
@@ -46,7 +48,7 @@ class Load:
         ]
         self.herd_dataset = f"herd-{options.recording_bytes}"
         self.large_dataset = f"{LARGE_DATASET_PREFIX}{options.recording_bytes}"
-        self.needs_large_version = bool({"patterns", "computed"} & options.clients.keys())
+        self.needs_large_version = bool(LARGE_VERSION_CLIENTS & options.clients.keys())
         self.versions: list[str] = []  # Acknowledged and not deleted, oldest first.
         self.trees: dict[str, TreeKey] = {}
         self.herd_version = self.large_version = ""  # The same on every worker host, and never deleted.

@@ -14,7 +14,11 @@ import psutil
 
 from checker.allocation import RunObserver, list_children
 from checker.commands import Pinch, signal_group
+from checker.disks import fill_disk
+from checker.firewall import partition_worker
 
+PARTITION_FAULTS = ("partition", "long_partition")
+PARTITION_SECONDS = 4
 PAUSE_SECONDS = 2
 FETCH_FAULT_SHARE = 0.3
 
@@ -47,6 +51,8 @@ class RunFault:
     fetch_process: SIGKILL, SIGSTOP or SIGCONT to a fetch process, at some calls.
     prediction, prediction_pause: SIGKILL, or SIGSTOP without SIGCONT, to the prediction process.
     pause: SIGSTOP to all of the run's processes, for `PAUSE_SECONDS`.
+    partition, long_partition: drops the run's packets for `PARTITION_SECONDS`, or until it has ended.
+    full_scratch: fills the file system of the disk tier, until the run has ended.
     disk_cache: overwrites bytes of the disk tier at each call.
     memory_cache: overwrites the bytes that the agent serves to peers for `PAUSE_SECONDS`, then kills the run.
     """
@@ -57,6 +63,8 @@ class RunFault:
     launcher_pid: int
     observer: RunObserver
     shared_agent: SharedAgent | None
+    group_id: int | None
+    cleanup: contextlib.ExitStack  # It is closed after the run.
     was_injected: bool = False
     call_count: int = 0
 
@@ -109,6 +117,16 @@ class RunFault:
                         process.send_signal(signal.SIGKILL if self.kind == "prediction" else signal.SIGSTOP)
                         return True
             return False
+        if self.kind == "partition":
+            with partition_worker(self.group_id):
+                time.sleep(PARTITION_SECONDS)
+            return True
+        if self.kind == "long_partition":
+            self.cleanup.enter_context(partition_worker(self.group_id))
+            return True
+        if self.kind == "full_scratch":
+            self.cleanup.enter_context(fill_disk(observer.cache_directory))
+            return True
         if self.kind == "pause":
             observer.signal_processes(signal.SIGSTOP)
             time.sleep(PAUSE_SECONDS)

@@ -1,5 +1,6 @@
 """Executes one `pinch run`, injects its client-side fault, and records what it returned."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -10,14 +11,18 @@ from pathlib import Path
 
 from checker import analysis
 from checker.allocation import RunObserver
+from checker.analysis import GATEWAY_INTERFACES
 from checker.commands import HANG_TIMEOUT_SECONDS, Pinch, signal_group, wait_until
+from checker.disks import mount_tmpfs
+from checker.firewall import worker_group_ids
 from checker.history import Event, History
 from checker.memory_limit import ANALYSIS_PREFIX, MemoryLimit
-from checker.run_faults import RunFault, SharedAgent
+from checker.run_faults import PARTITION_FAULTS, RunFault, SharedAgent
 
 LONG_STALL_TIMEOUT_SECONDS = 90
 CLEANUP_TIMEOUT_SECONDS = 30
 SAMPLE_INTERVAL_SECONDS = 0.05
+SCRATCH_DISK_BYTES = 128 << 20
 
 
 @dataclass(frozen=True)
@@ -32,6 +37,7 @@ class RunPlan:
     stall_timeout: float = LONG_STALL_TIMEOUT_SECONDS
     is_buffered: bool = False
     memory_cgroup: str | None = None  # If set, the run starts under a `MemoryLimit` below this cgroup.
+    slurm_memory_bytes: int | None = None  # A limit that nothing enforces, but which sizes the tiers.
     # One of `RunFault`, `fault_delay` seconds after the analysis has started and has finished any writes.
     fault: str | None = None
     fault_delay: float = 0
@@ -53,6 +59,7 @@ def build_arguments(plan: RunPlan, python: Path, report_path: Path, is_shared: b
         *("--max-fetch", plan.max_fetch_bytes or "100%", "--stall-timeout", plan.stall_timeout),
         *(["--no-mount"] if plan.interface == "handles" and plan.seed % 2 == 0 else []),
         *("--", *(ANALYSIS_PREFIX if plan.memory_cgroup else [])),
+        *(["env", f"CHECKER_URL={{{plan.interface}}}"] if plan.interface in GATEWAY_INTERFACES else []),
         *(python, "-P", analysis.__file__, plan.interface, plan.pattern, plan.seed),
         "swallow" if plan.swallows_errors else "raise",
     ]
@@ -85,6 +92,12 @@ def execute_run(
         environment["PINCH_FETCH_PROCESSES"] = str(plan.fetch_process_count)
     if plan.is_buffered:
         environment["PINCH_BUFFERED_MOUNT"] = "1"
+    if plan.slurm_memory_bytes:
+        environment |= {"SLURM_JOB_ID": "1", "SLURM_MEM_PER_NODE": str(plan.slurm_memory_bytes >> 20)}
+    cleanup = contextlib.ExitStack()
+    if plan.fault == "full_scratch":
+        cleanup.enter_context(mount_tmpfs(cache_directory, SCRATCH_DISK_BYTES))
+    group_id = next(worker_group_ids) if plan.fault in PARTITION_FAULTS else None
     command: list[object] = [pinch.executable]
     if memory_limit := plan.memory_cgroup and MemoryLimit(Path(plan.memory_cgroup), directory.name):
         environment["CHECKER_LIMIT_PATH"] = str(memory_limit.limit_path)
@@ -93,13 +106,19 @@ def execute_run(
     with stderr_path.open("w") as stderr:
         arguments = build_arguments(plan, pinch.python, report_path, shared_agent is not None)
         launcher = pinch.start_program(
-            *command, *arguments, environment=environment, stdout=stderr, stderr=stderr, cwd=directory
+            *command,
+            *arguments,
+            environment=environment,
+            stdout=stderr,
+            stderr=stderr,
+            cwd=directory,
+            group=group_id,
         )
     observer = RunObserver(launcher.pid, cache_directory)
-    fault, start_record = (
-        RunFault(plan.fault, plan.fault_delay, plan.seed, launcher.pid, observer, shared_agent),
-        None,
+    fault = RunFault(
+        plan.fault, plan.fault_delay, plan.seed, launcher.pid, observer, shared_agent, group_id, cleanup
     )
+    start_record = None
 
     def get_output_prefixes() -> tuple[str, ...]:
         record = plan.output_directory and (start_record or next(iter(read_operations(log_path)), None))
@@ -119,6 +138,7 @@ def execute_run(
     if has_hung:
         signal_group(launcher.pid)
     observer.signal_processes(signal.SIGKILL)
+    cleanup.close()
     oom_kill_count = memory_limit.count_oom_kills() if memory_limit else 0
     if memory_limit:
         memory_limit.remove()

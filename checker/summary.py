@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 
 from checker.history import Event, select_events
-from checker.promises.queries import has_completed_writes
+from checker.promises.queries import has_completed_writes, overlaps_outage, select_operations
 
 
 def count_forwarded_bytes(events: list[Event]) -> Counter:
@@ -21,6 +21,22 @@ def count_forwarded_bytes(events: list[Event]) -> Counter:
     return counts
 
 
+def count_loaded_faults(events: list[Event]) -> Counter:
+    """Count the node faults that a reading client overlaps. A fault lasts until the cluster is healthy."""
+    faults = select_events(events, "fault")
+    readers = [event for event in select_events(events, "run", "session") if select_operations(event, "read")]
+    push_times = [time for reader in readers for (time,) in select_operations(reader, "pushed")]
+    return Counter(
+        {
+            "node faults beside reads": sum(overlaps_outage(fault, readers) for fault in faults),
+            "node faults beside pushed windows": sum(
+                any(fault["start"] < time < fault["end"] for time in push_times) for fault in faults
+            ),
+            "pushed windows": len(push_times),
+        }
+    )
+
+
 def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
     counters: dict[str, Counter] = {
         name: Counter() for name in ("faults", "commands", "coverage", "prefetch", "completed workflows")
@@ -29,6 +45,8 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
     for event in events:
         if event["kind"] == "fault":
             faults[f"{event['target']} {event['fault']}"] += 1
+        elif event["kind"] == "worker_fault":
+            faults[f"client {event['fault']}"] += 1
         elif event.get("was_killed"):
             faults[f"client {event['kind']}"] += 1
         elif "status" in event:
@@ -59,4 +77,5 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
             for name, counts in report.get("predictors", {}).items():
                 prefetch[name] += counts["used_blocks"]
     coverage.update(count_forwarded_bytes(events))
+    coverage.update(count_loaded_faults(events))
     return {name: dict(sorted(counter.items())) for name, counter in counters.items()}

@@ -25,6 +25,9 @@ def check_failure_reporting(events: list[Event]) -> Violations:
         is_complete = bool(select_operations(run, "end")) and not errors
         if status == 0 and not is_complete:
             yield run, f"status 0 although the analysis is incomplete: {errors[:1]}"
+        # Libraries take an absent path for a chunk of fill values. A mount's paths vanish with the mount.
+        if run["interface"] not in ("mount", "mmap") and any("FileNotFoundError" in e for (e,) in errors):
+            yield run, f"a path of the version is reported as absent: {errors[:1]}"
         if run["has_hung"] or was_launcher_killed(run) or not get_pinned_version(run):
             continue
         if status not in (0, 69):

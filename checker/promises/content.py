@@ -32,6 +32,8 @@ def compute_expected_operation(operation: list, files: dict[str, File]) -> list 
                 files[path].mode,
                 files[path].modification_time_ns,
             ]
+        case ["objects", _]:
+            return ["objects", {path: len(file.content) for path, file in files.items()}]
         case ["list", path, _]:
             return ["list", path, list_directory(files, path)]
     return operation

@@ -50,6 +50,8 @@ def test_further_clients_find_no_violation_on_an_existing_cluster(cluster, tmp_p
     assert summary["coverage"]["tags runs"] == 2
     assert summary["coverage"]["patterns runs"] == 12
     assert summary["coverage"]["computed runs"] == 3
+    assert summary["coverage"]["gateway runs"] == 7
+    assert summary["coverage"]["pushes runs"] == 4
     assert len(summary["completed workflows"]) == 16
     assert [summary["coverage"][f"{name} sessions"] for name in ("mounts", "background", "scripts")] == [
         1

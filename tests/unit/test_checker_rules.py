@@ -5,9 +5,10 @@ import json
 import pytest
 
 from checker.promises.access import check_revocation
-from checker.promises.availability import check_availability
+from checker.promises.availability import check_availability, check_failure_reporting
 from checker.promises.copies import check_copies
 from checker.promises.workflows import check_workflows
+from checker.summary import count_loaded_faults
 
 INTERVAL = {"start": 10, "end": 11}
 PUBLISH = {"kind": "publish", "version": "study@1", "tree": "study initial 0 100000"}
@@ -95,3 +96,27 @@ def test_replicas_must_enforce_an_unconfirmed_revocation(status, is_violation):
     use = {"kind": "token_use", "token": "a", "status": status, "stderr": "", "start": 12, "end": 13}
     events = [create_revocation(UNCONFIRMED_MESSAGE), use, create_fault()]
     assert bool(list(check_revocation(events))) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("interface", "error", "is_violation"),
+    [
+        ("s3", "FileNotFoundError()", True),
+        ("s3", "OSError()", False),
+        ("mount", "FileNotFoundError()", False),
+    ],
+)
+def test_unavailable_path_is_not_reported_as_absent(interface, error, is_violation):
+    run = {"kind": "run", "interface": interface, "operations": [["error", error]], "status": -9}
+    run |= {"report": None, "has_hung": False, "fault": "launcher", "was_injected": True}
+    assert bool(list(check_failure_reporting([run]))) == is_violation
+
+
+def test_only_faults_that_overlap_a_reader_count_as_loaded():
+    reader = {"kind": "run", "operations": [["read"], ["pushed", 10.5]], **INTERVAL}
+    refused_run = {"kind": "run", "operations": [], "start": 20, "end": 21}
+    assert count_loaded_faults([reader, refused_run, create_fault(), create_fault(start=20)]) == {
+        "node faults beside reads": 1,
+        "node faults beside pushed windows": 1,
+        "pushed windows": 1,
+    }
