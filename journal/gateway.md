@@ -33,7 +33,7 @@ when the connection ends, also after the gateway was stopped. The headers share 
 |---|---|
 | Before the headers, or with everything read while more was due | Fails, unless a later request has the same `amz-sdk-invocation-id`. fsspec's HTTP retries have no such mark, so they fail it too |
 | With unread data of a closed range | Fails |
-| With unread data of a Zarr 2 chunk, which is a file below a requested `.zarray` or `.zmetadata` | Fails if that was the chunk's last GET |
+| With unread data of a Zarr 2 chunk, which is a file below a requested `.zarray` or `.zmetadata` | Fails |
 | With other unread data: remfile, fsspec's `exists`, `curl \| head` | Passes |
 
 The stress test stops the agent or the gateway until about the end of Zarr 2's total timeout of 0.4 s, with chunks of 0.1 to 4 MB, on a loaded machine.
@@ -42,13 +42,13 @@ The stress test stops the agent or the gateway until about the end of Zarr 2's t
 |---|---|---|
 | 1 s, and no identical request | 13 | 13 |
 | FIN or RST | 12 | 2: the data arrived between the timer and the close, which looks like `exists` |
-| Also, every GET of a chunk must complete | 157 | 0. But `LRUStoreCache` calls `exists` before each read, and got 69 with no fault |
-| Instead, the last GET of a chunk must complete (chosen) | 80 | 0 |
+| Also, every GET of a chunk must complete (chosen) | 157 | 0. But `LRUStoreCache` calls `exists` before each read, and got 69 with no fault |
+| Instead, the last GET of a chunk must complete (6cdba50f, reverted) | 80 | 0. But a tester paused an analysis in the first of two passes, and 4 of 4 runs had fill values and status 0 |
 
 About 9,000 requests for only the headers, of files of 256 B to 10 MB on up to 40 threads, gave no 69. Polars's `filter(...).head()` cancels requests that wait, and gets 69 under the old rule and the new.
 
-Three timeouts leave the same packets as a success, so no server can record them: one that expires after the client's event loop has received the whole response, one that
-expires before the request is sent, and one that expires with unread data, if a separate read of that chunk follows. Sending the headers at once was rejected: `exists` would then
+Two timeouts leave the same packets as a success, so no server can record them: one that expires after the client's event loop has received the whole response, and one that
+expires before the request is sent. Sending the headers at once was rejected: `exists` would then
 differ from a timeout only by its duration. A redirect after each wait only moves the race to the second response.
 
 ## Names in a page of links

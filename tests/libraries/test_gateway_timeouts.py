@@ -67,13 +67,17 @@ def test_retry_with_the_id_of_its_call_passes(start_case, tmp_path):
     analysis.finish(0, "\n")
 
 
-def test_chunk_of_zarr_2_must_be_read_to_its_end(start_case, tmp_path):
-    assert "has abandoned `GET" in start_case("unread-chunk", "{http}", tmp_path).finish(69).stderr
+@pytest.mark.parametrize("case", ["unread-chunk", "reread-chunk", "lru-cache"])
+def test_chunk_of_zarr_2_must_be_read_to_its_end(start_case, tmp_path, case):
+    assert "has abandoned `GET" in start_case(case, "{http}", tmp_path).finish(69).stderr
 
 
-@pytest.mark.parametrize("case", ["headers", "lru-cache"])
-def test_client_may_read_only_the_headers(start_case, tmp_path, case):
-    start_case(case, "{http}", tmp_path).finish(0)
+def test_cache_of_zarr_2_works_through_s3(start_case, tmp_path):
+    start_case("lru-cache", "{s3}", tmp_path).finish(0)
+
+
+def test_client_may_read_only_the_headers(start_case, tmp_path):
+    start_case("headers", "{http}", tmp_path).finish(0)
 
 
 @pytest.mark.parametrize("role", ["agent", "gateway"])

@@ -69,6 +69,11 @@ def leave_chunk_unread():
     file_system.exists(f"{url}/array/0")
 
 
+def read_chunk_again():
+    leave_chunk_unread()
+    fsspec.filesystem("http").cat_file(f"{url}/array/0")
+
+
 def read_through_cache():
     """It calls `exists` before it reads a chunk."""
     import zarr
@@ -91,6 +96,7 @@ CASES = {
     "retry": retry_boto3,
     "headers": read_headers,
     "unread-chunk": leave_chunk_unread,
+    "reread-chunk": read_chunk_again,
     "lru-cache": read_through_cache,
     "remfile": open_remfile,
 }

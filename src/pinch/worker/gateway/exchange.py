@@ -7,7 +7,7 @@ import os
 import threading
 from collections.abc import Callable
 from functools import partial
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 from aiohttp import web
 
@@ -23,7 +23,6 @@ PIECE_BYTES = 1 << 20  # More than aiohttp buffers for a caller that needs only 
 SMALL_PIECE_BYTES, MAX_LARGE_PIECE_COUNT = 256 << 10, 16
 
 Result = TypeVar("Result")
-Outcome = Literal["complete", "unread", "waiting"]  # The state in which a client has left its response.
 # It returns once the call that has failed on this client may be repeated, or raises.
 ReadFailureHandler = Callable[[AgentClient, PinchError], None]
 current_exchange: contextvars.ContextVar["Exchange"] = contextvars.ContextVar("current_exchange")
@@ -59,21 +58,21 @@ class Exchange:
     def __exit__(self, *exception: object) -> None:
         Exchange.active_count -= 1
 
-    def find_outcome(self) -> Outcome:
-        """Call it as the connection ends.
+    def is_abandoned(self) -> bool:
+        """Return whether the client may have timed out. Call it as the connection ends.
 
         A client that closes its socket with unread data sends RST, so it was not waiting. Otherwise it sends
         FIN, which acknowledges exactly the bytes that it has read.
         """
         if self.response is None:
-            return "waiting"
+            return True
         state, written_bytes = get_connection_state(self._transport), self.request.writer.output_size
         if state.received_bytes == self._initial_state.received_bytes:  # There is no FIN.
-            return "complete" if state.is_open else "unread"
+            return self.needs_all and not state.is_open
         read_bytes = state.acknowledged_bytes - self._initial_state.acknowledged_bytes
         if 0 < read_bytes < (self._first_write_bytes or written_bytes):  # Its FIN has crossed that write.
-            return "unread"
-        return "complete" if read_bytes >= written_bytes and self._has_all_data else "waiting"
+            return self.needs_all
+        return read_bytes < written_bytes or not self._has_all_data
 
     async def query_manifest(self, function: Callable[[], Result]) -> Result:
         """Call `function` on the event loop, and again in a thread if it needs a page from the agent."""

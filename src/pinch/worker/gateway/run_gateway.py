@@ -16,7 +16,7 @@ from pinch.model.manifest import File
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway.connections import find_client_uid
 from pinch.worker.gateway.endpoint import Endpoint
-from pinch.worker.gateway.exchange import Exchange, Outcome, check_current_client
+from pinch.worker.gateway.exchange import Exchange, check_current_client
 from pinch.worker.gateway.server import Gateway
 
 HEARTBEAT_SECONDS = 0.5  # For the launcher's hang detector.
@@ -32,8 +32,7 @@ class RunGateway(Gateway):
         self._has_s3 = has_s3
         self._find_client_uid = functools.lru_cache(CACHED_CONNECTION_COUNT)(find_client_uid)
         self._latest_exchanges: dict[web.RequestHandler, Exchange] = {}  # Of each open connection.
-        # The last one of each call, and of each Zarr 2 chunk by its URL path, while it is open or abandoned.
-        self._last_attempts: dict[object, Exchange] = {}
+        self._last_attempts: dict[object, Exchange] = {}  # Of each call that is open or was abandoned.
         self._zarr_directories: set[str] = set()  # The URL paths whose Zarr 2 metadata was requested.
 
     def _record_failure(self, error: PinchError) -> None:
@@ -57,37 +56,27 @@ class RunGateway(Gateway):
     def _track_exchange(self, exchange: Exchange) -> None:
         """A connection's next request shows that its client has read the previous response."""
         if previous := self._latest_exchanges.get(exchange.request.protocol):
-            self._record_outcome(previous, "complete")
+            self._forget_attempt(previous)
         self._latest_exchanges[exchange.request.protocol] = exchange
         self._last_attempts[get_call_key(exchange)] = exchange
 
     async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
-        """A total timeout can expire while data is unread, so the last GET of a Zarr 2 chunk must complete.
-
-        An earlier one may be fsspec's `exists`, which Zarr's LRUStoreCache calls before it reads a chunk.
-        """
+        """A total timeout can expire while data is unread, and Zarr 2 reads its chunks without a range."""
         directory, _, name = exchange.request.path.rpartition("/")
         if name in ZARR_2_METADATA_NAMES:
             self._zarr_directories.add(directory)
-        elif self._zarr_directories and not (exchange.needs_all or name.startswith(".")):
+        elif self._zarr_directories and not name.startswith("."):
             while directory and directory not in self._zarr_directories:
                 directory = directory.rpartition("/")[0]
-            if directory:
-                self._last_attempts[exchange.request.path] = exchange
+            exchange.needs_all |= bool(directory)
         await super()._send_file(exchange, file, has_ranges)
 
     def _end_connection(self, connection: web.RequestHandler) -> None:
-        if exchange := self._latest_exchanges.pop(connection, None):
-            self._record_outcome(exchange, exchange.find_outcome())
+        if (exchange := self._latest_exchanges.pop(connection, None)) and not exchange.is_abandoned():
+            self._forget_attempt(exchange)
 
-    def _record_outcome(self, exchange: Exchange, outcome: Outcome) -> None:
-        if outcome == "complete":
-            self._forget_attempt(exchange, exchange.request.path)
-        if outcome == "complete" or (outcome == "unread" and not exchange.needs_all):
-            self._forget_attempt(exchange, get_call_key(exchange))
-
-    def _forget_attempt(self, exchange: Exchange, key: object) -> None:
-        if self._last_attempts.get(key) is exchange:
+    def _forget_attempt(self, exchange: Exchange) -> None:
+        if self._last_attempts.get(key := get_call_key(exchange)) is exchange:
             del self._last_attempts[key]
 
     async def serve_until_end(self, listener: socket.socket, owner_descriptor: int) -> None:
@@ -115,8 +104,8 @@ class RunGateway(Gateway):
             message = (
                 f"a client has abandoned `{exchange.request.method} {path}` while that waited for "
                 f"{exchange.awaited_data} in {self._endpoint.label}. It may have taken the data for absent: "
-                "raise its timeout. If it cancels requests by design, use {data}, or check the output and "
-                "accept it with `pinch output adopt`"
+                "raise its timeout. If it cancels requests by design, use {data}, or {s3} for Zarr's "
+                "LRUStoreCache, or check the output and accept it with `pinch output adopt`"
             )
             self._record_failure(UnavailableError(message))
 
