@@ -80,6 +80,8 @@ A batch is now at most half of the backlog. A test of the scheduler shows the fi
 
 ## Untried, in order of expected gain
 
+[agent-profile.md](agent-profile.md) has a later profile, and what fewer wake-ups gain.
+
 1. Move routing, hedging and the transfer's state into the fetch process. They are a quarter of a saturated agent that has such processes.
 2. Keep a short extent's plan entry, pin, recency and eviction group in one record. They are four structures.
 3. Hash loads outside the event loop, with one call for a batch. That is 30% of the agent in a pass from the disk tier.
