@@ -54,6 +54,16 @@ class RequestReader:
     def has_request(self) -> bool:
         return bool(self._poller.poll(0))
 
+    def try_read_request(self, buffers: list[memoryview]) -> int:
+        """Return 0 instead of waiting. `has_request` is no guarantee, since a request can be withdrawn."""
+        os.set_blocking(self._descriptor, False)
+        try:
+            return os.readv(self._descriptor, buffers)
+        except OSError:  # `read_request` meets a lasting error again.
+            return 0
+        finally:
+            os.set_blocking(self._descriptor, True)
+
     def read_request(self, buffers: list[memoryview]) -> int:
         """Wait for a request and return its length."""
         start_time = monotonic()

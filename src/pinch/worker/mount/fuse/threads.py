@@ -21,6 +21,7 @@ WATCHDOG_INTERVAL_SECONDS = 0.02
 class ThreadState(threading.local):
     is_leader = False
     request: memoryview | None = None  # The buffer that holds the thread's current request.
+    next_length = 0  # Of a request that the leader has read into that buffer early, and must answer next.
     interrupted_unique = 0  # The last request during which SIGINT was logged.
     reading_process = (0, 0)  # The last READ that has waited long, and its process ID.
     waiting_unique = 0  # The last request that has waited.
