@@ -99,8 +99,69 @@ the last process closes the file. At first an unconfirmed push kept them for up 
 | `spikeinterface_pulse_traces` | 0 of 148 | 0 of 143 |
 | `whitening_batches` | 4 of 221 | 33 of 216 |
 
-**The target of 0 is met for scans, and missed for mappings.** The single samples lie between `munmap` and the drop, and reach 233 MiB. `whitening_batches` keeps one mapping, beside which
-up to 21 MiB of unmapped pages stay, 8 more than the budget leaves. Dropping them by range would drain every CPU's LRU lists whenever a page of the range is mapped.
+That left two excesses: the samples between `munmap` and the drop, and untouched readahead beside a lasting mapping, such as 21 MiB in `whitening_batches`.
+
+### Untouched readahead
+
+Each range that the server requests for a mapping now counts against a grant (e1ac240d). At three quarters of it, a thread *sweeps* the oldest ranges until half is left.
+The server never waits for that thread: with a full grant it skips the readahead. These later figures are from 4 CPUs shared with the cluster, at a load of 55 to 135, unless they say otherwise.
+
+A `POSIX_FADV_DONTNEED` that meets a mapped page took 0.3 ms of CPU time and 2 ms in all, since it drains the LRU lists, plus 0.26 µs for each mapped page. That decided the design:
+
+| Option | Result |
+| --- | --- |
+| A drop for each window | An earlier prototype: `unit_waveforms` took 10% longer |
+| One drop of the whole file for each batch (not built) | Calculated: 1.7 s/GB beside 100 MiB of mapped pages, and more beside larger mappings |
+| Invalidating old ranges, mapped or not (not built) | It would end the excess after `munmap` too, but a reader that returns to its pages would fault again |
+| Crediting the reader's growth in RSS (not built) | No bound, and no credit while its cgroup reclaims |
+| **Dropping only what `/proc/PID/pagemap` shows as unmapped** | Kept. That read waits for the reader's memory lock, so no request may wait for it |
+| Also counting whole files with `cachestat`, if little is cached | Kept. Each `mmap` of `unit_waveforms` drops all pages anyway: 26,600 drops and 2.4 CPU s fell to 1,000 and 0.3 |
+| `PROCMAP_QUERY` instead of the text of `maps` (1ffcc2c7) | Kept. With twice the grant, the sweeps fell from 9.6 to 5.6% of the samples of 4 faulting processes |
+
+The grant is the memory tier's sixth, and disk slots that were never written: a 32nd of that tier, or up to a third. The request doubles when a quarter of the faults are at the start of a dropped range.
+A full disk tier gives nothing, since that would need a truncation. Without any grant, as with a budget of 4 MiB and no disk tier, 256 KiB are allowed.
+
+Wall seconds of three alternating passes on a quiet 32-core machine over emulated `wan`, with `--short --seed 73`. The host delayed the first pass before the change, which is omitted.
+
+| | Before | With e1ac240d alone |
+| --- | --- | --- |
+| `unit_waveforms` | 13.9, 14.9 | 14.3, 13.7, 14.8 |
+| `population_svd` | 8.1, 7.8 | 8.7, 7.6, 7.6 |
+| `whiten_probe` | 4.6, 5.0 | 5.1, 4.7, 5.3 |
+| The server's CPU seconds in those two | 3.8, 3.7 | 4.9, 4.3, 5.2 |
+| `spike_waveforms`, three runs | 6.5, 6.4 | 6.5, 6.2, 6.5 |
+| `whitening_batches` | 3.9, 4.4 | 4.1, 3.9, 4.3 |
+| `binned_movie_batches` | 3.5, 3.6 | 3.9, 4.8, 4.1 |
+
+The later changes were not timed there. In one pass of five mapped idioms, 6 of 264 samples exceeded the budget, against 16 of 267. All six are spikes of 33 to 83 MiB, as after `munmap`, and no other sample has over 4 MiB of pages.
+**So the target of 0 is met for readahead and pushes, and missed for pages that were mapped,** until the file is closed.
+
+**Costs.**
+
+- Four processes that only fault on cached windows of 46 kB take 0.70 to 0.82 s instead of 0.51 to 0.66, and more in a disturbed pass. The server adds about 50 µs for each fault, much of it in handing over the GIL at each system call of a sweep.
+- Pushes get half of the grant. With 8 MiB that was less than before, and than an extent of `binned_movie_batches`: 84 to 105 misses, against 35 to 71. Sweeps were the wrong guess, since without them it had 72 to 109.
+  With 12 MiB it has 33, 38 and 105, and **without any push 35 to 48.**
+- The pages outside the budget had been a cache. A gather of 100,000 random rows from 244 MiB, with a budget of 48 MiB, transferred 1.8 GiB instead of 0.8.
+  The server now answers a fault's window before the fault, so that the kernel maps the nearby pages when the reader wakes: 1.05 and 1.15 GiB.
+  By itself, that order saves one reader 15% of its sleeps, and four readers about a tenth of their time, in two of three passes.
+
+## Many small files
+
+2,000 shuffled `.npy` files of up to 60 kB, with `mmap_mode="r"`, and 3,000 without. Seconds of single first runs over loopback:
+
+| | Local | Before | With 128 manifest pages in the server (0627695f) | Also stored at `OPEN` (a41975f0) |
+| --- | --- | --- | --- | --- |
+| Mapped | 0.4 | 7.6, 9.5 | 5.1 | 2.5, 2.8, 3.1 |
+| Read | 0.5 | 4.7, 4.8 | | 2.7, 3.0, 3.4 |
+
+The server had 16 decoded pages, and waited 3 ms for the saturated agent to send another. It needs one for each inline file, and for the path of each mapped file, which it opens to read ahead.
+A short file's mapped pages now count as reads of its kind, and its handles share one stored copy. The agent is the limit now, at 0.4 to 0.7 ms for each read.
+
+## The residual of the day's mix
+
+One pass of its 8 first runs, with the analysis's own `getrusage` and `schedstat`. The six with one thread had a residual of 2.8 s: 1.3 of added user time, 0.5 waiting for a CPU, and 0.8 of sleep beyond the stall.
+`cell_tuning` has a residual of 0.4 to 0.7 s, while the server spends 0.06 s on its 460 requests. So the server's hit path is at most a third of the residual, and mostly large reads, at 0.5 ms for each.
+In `unit_waveforms` all CPUs are busy, and the residual is Pinch's CPU time: 13 s in the agent, and 6 in the server for 34,000 faults. Neither residual was reduced.
 
 ## Pushes in first runs
 
@@ -139,7 +200,7 @@ after one message. That row took 175 and 164 ms, against 437 and 229.
 ## Untried, in order
 
 1. Push only what a replay or a scan predicts, and time that on a quiet machine.
-2. A flat path for a fault, and its reply after that of its window, which saves the reader one sleep.
+2. A flat path for a fault, and sweeps whose system calls are batched.
 3. Prepare large replies from forecasts, and not only from strides: up to 0.13 s of a run.
 4. Keep each kind's counts in the trace, so that a rerun's first file is scanned through the page cache too.
 5. Polling stopped for 93% of the requests while the host was short of CPUs. Measure whether it should.
