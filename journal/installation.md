@@ -69,7 +69,7 @@ without cgroups.
 
 ## Release 0.3.0, as a new user
 
-One trial each at f591d698, as root, on 5 shared cores with Python 3.11.7 and etcd 3.4.23. etcd and FUSE were installed already, so the apt step of `scripts/setup` did not run.
+One trial each at f591d698, repeated with the same outcomes at 1a7bb697, except for the checker. They ran as root, on 5 shared cores with Python 3.11.7 and etcd 3.4.23. etcd and FUSE were installed already, so the apt step of `scripts/setup` did not run.
 
 | Installation | Result |
 |---|---|
