@@ -71,10 +71,58 @@ It gathers 300 sorted rows at a time from a file of 1.5 times the budget. On dem
 A stream of the uncached part costs 78 MB a pass, which is what was measured: 18 blocks for each avoided miss, at a price of 150. So the traffic is bought, and is no cascade of evictions.
 It is now 57 MB a pass, and the [price](rent-or-buy.md) ends it when the nodes become busy. At 0.6 s a pass, the whole run would still take 3 minutes. Only an exact forecast of the rows removes that.
 
+## Scans by a pool
+
+`whiten_probe` had become slower, and waited for late blocks. Alone it stalled 0.4 s, and after `unit_waveforms` on the same file 2.6 s. So the cause was a wrong trace. That trace has many sparse passes over the file.
+A scan reads each of its entries sooner or later, and in a pool a trusted replay matches anywhere in its buffer. Three such plans had an accuracy of 1.0, and pinned 1,200 of 1,560 slots with blocks that were due much later.
+They always counted as behind, so they also shortened the scan's window (5205e22b).
+
+`python -m benchmarks.wrong_traces` now simulates 264 pairs of 12 workloads, four of them with pools, on a quiet cluster with 397 slots.
+
+| | Over 1.1 times the time | Mean | Worst | Over 1.2 times the bytes | Mean | Worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| f591d698 | 35 | 1.088 | 7.89 | 22 | 1.103 | 6.84 |
+| 443491d3 | 12 | 1.014 | 1.20 | 13 | 1.037 | 1.78 |
+
+**Both targets are still missed,** and the changes were designed on these pairs. Seven of the twelve are short runs with a trace of the same command. The one that was examined lost 0.1 s at its start, while skipped entries held the slots.
+
+| Change, in this order | Simulated stall of four readers, s |
+| --- | --- |
+| A replay's blocks that are read long before its window reaches them count as wasted | Scans of a file's quarters, with the trace of random reads: 2.15 to 0.10. With that of sparse passes: 3.01 to 0.09 |
+| So does any read of which it expects less than half, also for a plan of one stream | A shared scan with a stride's trace: 2.58 to 1.03 (the second part, together with no share for plans without credit) |
+| A proven scan cancels the run-length plans inside its window, and no new ones start there | A shared scan without a trace: 1.25 to 0.85 |
+| Plans that have matched the same read count as one share, and those without credit as none | The same: 0.85 to 0.44. Three plans with the same blocks had 96 slots each, while 230 were unused |
+| A plan shortens other windows only by what its share allows it to pin | Quarters with three strided passes: 0.93 to 0.53. Three similar pairs changed little |
+| No alignment with another command's trace beside a proven scan | The same pair: 0.65 to 0.53. Another got worse, from 2.12 to 2.32 |
+| No weak alignment for a read that was prefetched | Traces: 41.9 to 41.6 s. In the SQLite run of [rent-or-buy.md](rent-or-buy.md), such plans had pinned 100 of 755 slots |
+
+The 43 patterns and the 64 traces (each cut to 2,500 reads) stall within 1% of before in total, on a quiet and on a busy cluster. Eight reruns with 4 and 16 readers stall 0.8 s instead of 0.7. **`nwb_lfp.parameter` stalls 0.69 s instead of 0.53,** and on a busy cluster `memmap_sync.base` 0.82 instead of 0.68.
+
+Measured over emulated `wan` in three alternating passes, with seed 107 and scale 0.125. The worker, the link and 8 storage nodes shared 4 CPUs, at a load of 60 to 95, so the slowdowns are too high.
+"After" is 443491d3, and "before" is that commit without these changes, the [rows in turn](interleave.md) and the repeated sweeps.
+
+| | Slowdown: before | After | Stall s: before | After |
+| --- | --- | --- | --- | --- |
+| `whiten_probe`, after the next two | 2.68, 2.33, 2.32 | 2.16, 2.01, 2.06 | 3.2, 0.9, 1.2 | 0.8, 0.4, 0.6 |
+| `detect_spikes` | 1.69, 1.69, 1.57 | 1.54, 1.58, 1.58 | 0.3 | 0.2 to 0.4 |
+| `unit_waveforms` | 4.81, 4.67, 4.86 | 4.84, 4.58, 4.99 | 1.8, 1.8, 2.1 | 1.8, 2.0, 2.3 |
+| `day`, all 24 runs | 1.58, 1.57, 1.57 | **1.63, 1.63, 1.72** | 5.8, 5.8, 6.0 | 5.8, 5.8, 5.9 |
+
+**The day's mix was slower in each pass,** with equal stall and bytes, and 0.6 s more of the agent's CPU time. Three quarters of the difference were two runs of `cell_cutouts`. Three more passes of those alone
+gave 1.52 for both builds, so it may be drift. No quiet machine has resolved that.
+
+What remains of the scans is CPU time: 5 to 6 added seconds for 0.85 GB. `register_movies` stalled 0.8 s at this scale before and after, and its slowdown varied from 1.14 to 1.64 with the local time alone.
+Its regression at scale 0.4 came from one pass each on two machines, and was not measured again.
+
+- **Wrong guess: the share of a read that a trace names identifies a wrong one.** The passes together named nearly every block. Only their order was wrong.
+- **Protecting proven windows from unproven plans** helped one of four pairs, and was dropped.
+- `population_svd` is no plain scan here: `memcpy` copies each batch of 45 MB backwards, and four such bursts exceed the memory tier. Its plans restart at each batch.
+- Files whose names are hashes were each a new kind, so each started a loop's plans. New kinds now share their tokens: 1.20 to 0.76 CPU seconds for 3,000 simulated reads.
+
 ## Untried, in order
 
 1. Give slots to the plan whose next entry is due first. That would replace the shares, the pauses and the shortening.
-2. One scan plan for each run of blocks. A pool's file often has three or four with the same entries, and each takes a share.
+2. Expire a replay's skipped entries at a miss, instead of 16 reads later.
 3. Read the length of a large `read` from `/proc/PID/syscall`, instead of guessing it from its first MiB.
 4. Let a replica's queue count its padding. A first read can wait a round trip behind it.
 5. Limit the credit of a trace whose accuracy is below a half to that of a stream.

@@ -49,3 +49,33 @@ What went wrong on the way:
 | A stream or a fill earns no credit for reads that a proven exact plan explains | Time series of voxels: 3.8 to 2.2 times the bytes read. `nwb_metadata`: 18.7 to 7.2 times Belady's |
 
 Applying the last rule to every exact plan, proven or not, cut more bytes but added 1.4 s of stall over the 64 traces.
+
+## Rows that advance by less than a block
+
+**Problem.** Windows of 10,000 samples from 384 mapped rows took 6.4 s against 0.6 locally, with 3.2 s of stall. A log of the reads showed why. A round advances each row by 20 kB, so only the 30% of the rows
+that reach a new block cause a read, and each round has another subset. No lag repeats. A stride over all rows had an accuracy of 0.25, and was restarted in every round.
+
+**The floor** is one round trip for each row whose start nothing predicts, and then no wait: a row's next block is known a whole period before its read.
+
+**The design** (`predictors/interleave.py`) is readahead for each row, with one plan for all. A table finds the run that a read continues by its last block. The read appends that run's next blocks to a queue,
+and the plan follows the queue. The order of the reads thus gives the order of the prefetches, whatever the spacing, the files or the order of the rows.
+It starts at a miss, once four fifths of the last reads have resumed runs after similar periods. Dense random reads also resume runs, but of any age.
+
+| Simulated stall seconds, quiet `wan`, about 1 s of computing | 30 MiB of memory: before | After | 128 MiB: before | After |
+| --- | --- | --- | --- | --- |
+| 384 mapped rows, 20 kB a round | 42.0 | 0.75 | 24.9 | 0.60 |
+| 64 rows | 10.2 | 0.57 | 9.0 | 0.57 |
+| 16 rows | 1.09 | 0.29 | 0.92 | 0.30 |
+| 1,024 rows, 8 kB | 52.6 | 8.1 | 62.9 | 1.85 |
+| 100 chosen rows, 45 kB (floor 2.0) | 64.1 | 2.02 | 19.5 | 1.96 |
+| 100 chosen rows, 100 kB | 24.7 | 2.13 | 31.4 | 2.12 |
+| 64 files in a new order each round (floor 1.3) | 29.3 | 4.1 | 19.7 | 1.32 |
+| 40 files, reads of 80 to 320 kB | 4.6 | 2.4 | 2.1 | 0.68 |
+
+Four other cases, which a shift already covered, are unchanged, and so are the 43 patterns and the 64 traces. The cases were written for this predictor, and its depth was tuned on them.
+Measured over emulated `wan` at a load of 60 to 70, the 384 rows take 3.6 to 4.6 s in four runs, with 0.8 to 1.7 s of stall, and fetch 450 to 480 MiB instead of 620. "Before" is one run. Most of the rest is 7,300 faults.
+
+- **A queue of two round trips exceeded a small memory tier,** and displaced the blocks that were half read: 5.3 times the bytes for the shuffled files. It now takes at most half of the slots: 1.8 times.
+- **A depth of the last step missed a whole round** when a step of one block was followed by one of two (4.5 s instead of 2.1). The step now falls only by halves.
+- **Sorted, dense passes can start it,** since their periods are similar. It then wastes about 250 blocks, and its source loses its credit.
+- With a small memory tier, the half-read blocks still go to disk, and plans for single files compete with it.

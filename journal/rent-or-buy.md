@@ -88,6 +88,31 @@ Savings now expire when the price reaches 0, and those passes fetch less than ha
 
 [Competing plans](competing-plans.md) has the later changes to the arbiter.
 
+## Repeated sweeps refetched the whole file
+
+Ten SQLite queries on a file of 56 MiB, with a budget of 64 MiB in memory, transferred 521 MiB. Each query is an ascending pass of 180 reads, and each pass was streamed. The file has 896 blocks and the tier 755,
+so LRU always evicted what the next pass needed first. No region was bought, since 64 samples never show two crossings.
+
+**The floor** for streaming a pass over `N` blocks with `C` slots and a window of `W` is `(N - C) * N / (N - W)`, if the victim is the block that was passed last. With 55 slots for recent reads and slack,
+that is 170 MiB for the ten passes without a window, and 215 with one of a third of the cache. On demand, about 550 misses would wait 11 s (calculated).
+
+A stream that starts inside the range that earlier streams have covered is now a *repeated sweep*. The blocks that it passes are the first victims of both tiers, newest first. Its window is at most a third of the cache,
+and it continues into the next pass. The first pass stays LRU, so a file that fits still replaces old blocks.
+
+| Change | SQLite, measured: MiB | Stall s | Simulated MiB: 57 MiB in 64 | 192 in 128 | The same with 30 in memory |
+| --- | --- | --- | --- | --- | --- |
+| Before | 521 | 2.3 | 327 | 1,900 | 1,298 |
+| Passed blocks leave memory first, and the window is bounded | 216 | 1.55 | 79 | 1,129 | 1,318 |
+| They leave the disk tier first too | 228 | 1.5 | | 1,129 | 1,043 |
+| A window of a quarter instead (not kept) | 218 | 1.8 | 84 | 1,110 | 1,043 |
+| The stream continues into the next pass | 188, 189, 214 | 1.4 | 80 | 1,126 | 1,036 |
+
+- **Retaining a fixed part** was not built: it fetches `N - C + W` a pass, 1.6 times as much here (calculated).
+- **A sweep counted as repeated after any earlier read beyond it,** such as that of a footer. Only streamed reads count now.
+- **Costs.** `ascending passes`, whose gaps are near the price, stall 8.4 s instead of 9.7 for 65% more bytes. Passes over 400 MiB with 30 MiB in memory stall 10.3 s instead of 8.1 for 13% fewer bytes,
+  and with 128 MiB 4.8 s instead of 7.3 (simulated, one seed).
+- Repeated dense scans are still evicted by LRU, unless a trace guides the eviction.
+
 ## Untried, in order
 
 1. Bound a strided plan's window by the length of the last pass, without ending the plan there.
