@@ -133,7 +133,10 @@ Wall seconds of three alternating passes on a quiet 32-core machine over emulate
 | `whitening_batches` | 3.9, 4.4 | 4.1, 3.9, 4.3 |
 | `binned_movie_batches` | 3.5, 3.6 | 3.9, 4.8, 4.1 |
 
-The later changes were not timed there. In one pass of five mapped idioms, 6 of 264 samples exceeded the budget, against 16 of 267. All six are spikes of 33 to 83 MiB, as after `munmap`, and no other sample has over 4 MiB of pages.
+The later changes were not timed there. On the busy machine, two alternating passes of the three `real` runs took 32.6 and 33.8 s at 8e8a65a6, which also has changes to the agent,
+against 36.1 and 35.3. The server used 11.3 and 11.2 CPU s, against 11.1 and 10.6.
+
+In one pass of five mapped idioms, 6 of 264 samples exceeded the budget, against 16 of 267. All six are spikes of 33 to 83 MiB, as after `munmap`, and no other sample has over 4 MiB of pages.
 **So the target of 0 is met for readahead and pushes, and missed for pages that were mapped,** until the file is closed.
 
 **Costs.**
