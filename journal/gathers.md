@@ -72,3 +72,8 @@ Each change by itself, in single runs on four cores that the cluster shared, at 
 2. Credit a search with the blocks that its forecasts have fetched and that were read, which only the agent knows.
 3. Use small fault windows for blocks that the disk tier holds, so that the page cache keeps the others. Together they could hold this file.
 4. Continue a preferred gather through the array of which its index is a slice.
+
+## Python 3.14
+
+Its frames set the lowest bit of a borrowed reference, such as a function's argument, so no operand was found, and 18 tests of gathers failed. That bit is now ignored in frames,
+and `scripts/test_environment` runs those tests. Under 3.14, the unit test of a ZIP archive's members by name has 62 misses instead of at most 15; the cause is unknown.

@@ -152,8 +152,8 @@ class ProcessMemory:
         word: int = WORD.unpack_from(page, address % PAGE_BYTES)[0]
         return word
 
-    def load_pointers(self, addresses: range) -> list[int]:
-        """Return those of the few words at `addresses` that may be pointers."""
+    def load_pointers(self, addresses: range, tag_mask: int = 0) -> list[int]:
+        """Return those of the few words at `addresses` that may be pointers, without `tag_mask`."""
         if not (addresses and is_pointer(addresses.start) and is_pointer(addresses[-1])):
             return []
         first_page, offset = divmod(addresses.start, PAGE_BYTES)
@@ -161,7 +161,11 @@ class ProcessMemory:
         words = memoryview(b"".join(pages))[offset:].cast("Q")[:: addresses.step // WORD_BYTES][
             : len(addresses)
         ]
-        return [word for word in words if MIN_ADDRESS <= word < MAX_ADDRESS and not word % WORD_BYTES]
+        return [
+            word & ~tag_mask
+            for word in words
+            if MIN_ADDRESS <= word < MAX_ADDRESS and word % WORD_BYTES <= tag_mask
+        ]
 
     def load_words(self, addresses: Array) -> Array:
         """Like `load_word` for each element of an int64 array, reading each page once."""

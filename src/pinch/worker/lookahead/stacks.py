@@ -33,6 +33,7 @@ from pinch.worker.lookahead.objects import (
 
 CHUNK_BYTES = 16 << 10  # A thread's stack is a list of _PyStackChunk, whose sizes are multiples of this.
 CHUNK_SIZE, CHUNK_TOP, CHUNK_DATA = 8, 16, 24
+BORROWED_TAG = 1  # From 3.14 on, a frame sets this bit in a reference that it does not count.
 MAX_THREAD_STATE_BYTES = 400  # Up to its fields datastack_chunk, datastack_top and datastack_limit.
 MAX_THREAD_COUNT, MAX_CHUNK_COUNT = 16, 2
 TP_ITERNEXT, TP_DICTOFFSET = 224, 288
@@ -129,7 +130,7 @@ def iterate_thread_roots(memory: ProcessMemory) -> Iterator[list[int]]:
         chunk, top = memory.load_word(stack), memory.load_word(stack + WORD_BYTES)
         for _ in range(MAX_CHUNK_COUNT):
             if 0 < top - chunk <= CHUNK_BYTES:
-                roots[:0] = memory.load_pointers(range(chunk + CHUNK_DATA, top, WORD_BYTES))
+                roots[:0] = memory.load_pointers(range(chunk + CHUNK_DATA, top, WORD_BYTES), BORROWED_TAG)
             chunk = memory.load_word(chunk)
             top = chunk + CHUNK_DATA + WORD_BYTES * memory.load_word(chunk + CHUNK_TOP) if chunk else 0
         yield roots
