@@ -43,7 +43,7 @@ The stress test stops the agent or the gateway until about the end of Zarr 2's t
 | 1 s, and no identical request | 13 | 13 |
 | FIN or RST | 12 | 2: the data arrived between the timer and the close, which looks like `exists` |
 | Also, every GET of a chunk must complete (chosen) | 157 | 0. But `LRUStoreCache` calls `exists` before each read, and got 69 with no fault |
-| Instead, the last GET of a chunk must complete (6cdba50f, reverted) | 80 | 0. But a tester paused an analysis in the first of two passes, and 4 of 4 runs had fill values and status 0 |
+| Instead, the last GET of a chunk must complete (6cdba50f, reverted) | 80 | 0. But a test paused an analysis in the first of two passes, and 4 of 4 runs had fill values and status 0 |
 
 About 9,000 requests for only the headers, of files of 256 B to 10 MB on up to 40 threads, gave no 69. Polars's `filter(...).head()` cancels requests that wait, and gets 69 under the old rule and the new.
 

@@ -65,7 +65,7 @@ A child under `env -i` started an agent of its own, so `--stale-on` omitted its 
 
 | Option | Result |
 |---|---|
-| The child appends its version to the log, which it finds among the supervisor's descriptors (9e687226) | Built, and replaced. A tester's child in its own user namespace, as under `apptainer --cleanenv`, could not read those descriptors |
+| The child appends its version to the log, which it finds among the supervisor's descriptors (9e687226) | Built, and replaced. A child in its own user namespace, as under `apptainer --cleanenv`, could not read those descriptors |
 | The child joins the run | `env -u PINCH_AGENT` is the documented way to leave a run, and the two look alike |
 | A message to the run's agent or supervisor | An abstract socket is unreachable from another network namespace, so it would need the refusal too |
 | **A refusal, by the supervisor's process name** | The name is readable from any user and network namespace. The remedy is to pass one variable |
