@@ -102,5 +102,5 @@ are in `pinch versions --json`.
 `python -m checker upgrade --seconds 90 --clients herd tags tokens`, from the same old build, recorded 121,154 operations and no violation.
 `tests/compatibility` opens a cluster, a backup and an output directory of each of 585ef15, 820a07a and 9fa215b, and passes. The upgrade of systemd units on separate machines was not repeated.
 
-At bb4fd6c1, the three installations passed again. The upgrade's trial was ended by its own limit of 420 s, at a load average of 147. It had passed the upgrade, both listings, the trace
-and three of the six versions, and had not failed. Between 1a7bb697 and bb4fd6c1, the source changed only in lookahead and the mount server.
+At bb4fd6c1, the three installations passed again. A first trial of the upgrade was ended by its own limit of 420 s, at a load average of 147, without a failure.
+A second one, on less loaded cores, passed in full.
