@@ -139,7 +139,7 @@ The [promise checker](../checker/README.md) has these results. Each is of one ru
 
 At 77abba8 it caught each of three builds without `fsync`. An independent checker, with rules for parts or all of 117 of the 137 documented promises, found no wrong answer or lost data at 7637453,
 also on 36 storage nodes and through rolling upgrades from both releases: 5,895 commands and 66,106 reads under 98 faults. Its two violations are one [limit](../docs/semantics.md#limits): a rerun's lost reuse of the shared disk cache.
-[journal/promise-check.md](../journal/promise-check.md) has the commands and seeds.
+[journal/earlier-promise-checks.md](../journal/earlier-promise-checks.md) has the commands and seeds.
 
 ## Figures of older commits
 

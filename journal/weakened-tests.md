@@ -14,7 +14,7 @@ strict as it was, or as its promise is where the behaviour had changed on purpos
 | 8e8ab76 | `test_proxy_refuses_invalid_requests_and_other_datasets_tokens`, `test_proxy_names_a_silent_replica` | A replica index that does not exist, and the messages | That index is now only a preference, and must get the right bytes. The refusals' messages are compared, and `test_proxy_names_each_silent_replica` has the names |
 | 8e8ab76 | `unit/test_proxy_group.py` | An invalid `PINCH_PROXY_COUNT`, no tier in a small cluster, balanced partitions, the backoff | `unit/test_cache_tier.py` |
 | 820a07a | | The fix of the fetch storm had no test | `unit/test_prefetch_waste.py` |
-| 8087112 | `checker upgrade` | No recorded result. The new build never changed the old build's datasets | It appends to, tags, deletes and collects them. [Results](promise-check.md#the-check-of-the-last-fixes) |
+| 8087112 | `checker upgrade` | No recorded result. The new build never changed the old build's datasets | It appends to, tags, deletes and collects them. [Results](earlier-promise-checks.md#the-check-of-the-last-fixes) |
 
 The first version of the new `verify` rule was wrong. It knew only storage nodes, and reported 9 violations in two runs, each while a
 metadata replica was down. `verify` also hashes the manifest pages on those replicas, and names them by address. Faults now record

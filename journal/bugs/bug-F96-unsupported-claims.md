@@ -2,7 +2,7 @@
 
 **Found by** comparing the documents at 820a07a with the journal.
 
-**Symptom.** docs/benchmarks.md cited the clean fifth [promise check](../promise-check.md), although the sixth had 8 violations. It also gave
+**Symptom.** docs/benchmarks.md cited the clean fifth [promise check](../earlier-promise-checks.md), although the sixth had 8 violations. It also gave
 7b561e3 for the builds without `fsync`, which were of 77abba8. docs/runbooks.md cited an upgrade check with no recorded result. The README's
 figures named no build, and left out the later study start, which went worse.
 

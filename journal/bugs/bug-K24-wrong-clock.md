@@ -1,6 +1,6 @@
 # One wrong clock failed runs or publishes
 
-**Found.** In a [promise check](../promise-check.md): a replica 400 days slow issued expired capabilities, and a storage node 40
+**Found.** In a [promise check](../earlier-promise-checks.md): a replica 400 days slow issued expired capabilities, and a storage node 40
 days fast failed all publishes.
 
 **Cause.** Each node issued and checked tokens by its own clock.

@@ -2,7 +2,7 @@
 
 **Found by** the review of the documented limits.
 
-**Cause.** An agent's set of read blocks ended with it. Continuing only the count had once stalled a reader that read its blocks again ([finding 19](../promise-check.md)).
+**Cause.** An agent's set of read blocks ended with it. Continuing only the count had once stalled a reader that read its blocks again ([finding 19](../earlier-promise-checks.md)).
 
 **Fix.** The mount server keeps the set of blocks and pages that it has read, and sends it to each later agent with the count and the limit. Each such agent's report goes to
 the history, since standard error may be closed. Asking the old agent for its set would also cover handles, but not a killed agent ([K32](bug-K32-identical-runs.md)).
