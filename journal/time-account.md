@@ -200,3 +200,43 @@ The worst runs:
 - **Most of `real`'s gain is `unit_waveforms`.** The suite's stall has halved, but its residual has grown by about 7 s.
 - **The day's mix waits for 7 s,** and launch, exit and the residual add twice that.
 - **`workflows` is no longer held out.** Its first figure was over 3.7, and 1.91 without `isolation_distances`. That run is still far from any target.
+
+## The account at 7fbf7a88
+
+Three passes of `--short --seed 131`, in alternation with 9fa215b, over emulated `wan`. [docs/benchmarks.md](../docs/benchmarks.md) has the conditions, the worse runs and the fixed costs. No run failed.
+The vCPUs waited 2, 2 and 215 s for the host in the passes of 7fbf7a88, and 1, 1 and 6 s in those of 9fa215b. Commas separate the passes.
+
+| | `day` | `idioms` | `real` | `unseen` | `workflows` |
+| --- | --- | --- | --- | --- | --- |
+| **Total slowdown** | **1.49, 1.49, 1.44** | **2.45, 2.47, 2.41** | **1.88, 1.79, 1.90** | **2.08, 2.06, 2.04** | **2.07, 2.10, 2.02** |
+| Local s | 43.1, 43.7, 51.5 | 44.8, 44.5, 57.5 | 36.7, 35.8, 41.2 | 43.0, 42.3, 43.1 | 47.2, 45.7, 50.2 |
+| Launch s | 5.3, 5.3, 6.0 | 4.9, 5.1, 5.8 | 2.0, 2.0, 2.3 | 4.3, 4.2, 4.4 | 4.2, 4.3, 4.5 |
+| Exit s | 1.3, 1.4, 1.5 | 1.7, 1.8, 1.9 | 0.8, 0.8, 0.8 | 1.8, 1.7, 1.5 | 1.6, 1.7, 1.7 |
+| Stall s | 7.5, 7.2, 7.7 | 38.1, 36.3, 48.1 | 14.6, 12.7, 16.9 | 27.1, 26.2, 26.4 | 28.2, 27.8, 28.9 |
+| Of it: unpredicted | 3.2, 3.2, 3.2 | 14.0, 14.2, 14.8 | 2.6, 2.1, 3.2 | 11.6, 11.3, 11.7 | 10.8, 11.7, 13.1 |
+| Predicted, but not requested | 1.1, 1.0, 1.1 | 6.0, 4.6, 8.1 | 3.2, 2.3, 3.0 | 4.1, 4.5, 4.3 | 3.6, 3.9, 3.2 |
+| Requested, but late | 3.2, 3.0, 3.3 | 8.4, 8.0, 10.4 | 7.6, 7.3, 7.8 | 10.8, 9.5, 9.8 | 11.1, 10.1, 10.6 |
+| Disk tier | 0.0, 0.0, 0.0 | 9.7, 9.5, 14.7 | 1.3, 0.9, 2.8 | 0.6, 0.8, 0.6 | 2.8, 2.0, 2.0 |
+| Residual s | 6.8, 7.4, 7.3 | 20.3, 22.2, 25.5 | 15.1, 12.9, 17.3 | 13.4, 12.7, 12.5 | 16.3, 16.3, 16.4 |
+| **Added CPU s** | 44, 47, 49 | 121, 124, 151 | 98, 85, 102 | 87, 82, 86 | 87, 85, 88 |
+| Of it: agent | 22, 23, 26 | 57, 56, 72 | 44, 41, 50 | 42, 40, 41 | 42, 40, 43 |
+| Fetch processes | 0 | 0 | 6, 5, 5 | 0 | 0 |
+| Prediction | 7, 8, 9 | 28, 30, 40 | 12, 10, 12 | 23, 21, 24 | 20, 20, 20 |
+| Mount | 9, 10, 9 | 21, 23, 26 | 17, 16, 20 | 11, 10, 10 | 14, 14, 14 |
+| Launcher | 4, 4, 4 | 3, 3, 4 | 1, 1, 2 | 3, 3, 3 | 3, 3, 3 |
+| **9fa215b: total slowdown** | **2.27, 2.34, 2.39** | **5.18, 4.87, 5.02** | **3.50, 3.44, 3.48** | | |
+| Local s | 40.8, 40.9, 40.7 | 43.0, 44.4, 44.4 | 36.6, 34.3, 34.7 | | |
+| Stall s | 37.0, 41.1, 43.2 | 147.2, 138.5, 143.1 | 98.2, 91.0, 93.5 | | |
+| Added CPU s | 64, 68, 72 | 177, 181, 186 | 238, 204, 215 | | |
+| Added CPU s/GB, median | 21.6, 20.4, 21.5 | 55.4, 47.3, 50.4 | 14.1, 10.4, 11.1 | | |
+| GB fetched | 3.9, 4.0, 4.0 | 7.4, 7.6, 7.5 | 10.0, 10.2, 10.1 | | |
+
+- **Three runs are slower than at 9fa215b in every pass:** `pool_of_pixel_patches` (13.9, 15.7, 15.7 against 8.2, 6.7, 6.7), `planes_while_running` (3.9, 4.0, 3.1 against 2.7, 2.4, 2.8)
+  and `motion_correction.version` (2.2, 2.1, 2.0 against 1.8, 1.9, 1.8). No account of single runs was kept, so the causes are not known.
+- **The stall is a seventh to about a third of that of 9fa215b.** Without any, the first two passes would still take 1.3 in `day`, 1.4 to 1.5 in `real`, and 1.6 to 1.7 in `idioms` (calculated).
+- The ranges of `day` and `real` overlap those of 6c57619, which had another seed. `isolation_distances` no longer times out.
+- The short form of `idioms` has 15 of the first 31. Those took 2.16, 2.13 and 1.91, with medians of 1.71, 1.74 and 1.67. At 9fa215b they took 4.44, 4.07 and 4.03.
+- **The launch is no shorter.** `pinch run -- true` took 0.27, 0.28 and 0.27 s on `wan`, against 0.23, 0.29 and 0.25, and 0.26 to 0.28 s on loopback, against 0.21 to 0.22.
+  It was timed beside two suites, and at 9fa215b beside one.
+- Anonymous memory after a scan had medians of 46 MiB and maxima of 90, 61 and 82, in 7 runs each. The two tiers of the cache reached at most 94% of the budget.
+- In the first pass of 9fa215b, the data of `unseen` and `workflows` was generated on the other cores during the last part of `idioms`.
