@@ -1,6 +1,6 @@
 # The goals, and the latest figure of each
 
-**Of 39 goals, 6 are met, 27 are missed, and 6 are not measured.** A row with several goals is met only if all are. *Not measured* means that no measurement of this design decides it.
+**Of 39 goals, 7 are met, 30 are missed, and 2 are not measured.** A row with several goals is met only if all are. *Not measured* means that no measurement of this design decides it.
 
 *Real* is real virtual machines. *Emulated* is one machine with an emulated link, of 20 ms unless stated, and *loopback* one without. Only the figures of 7fbf7a88 are of this release: the others have not been repeated,
 and many are single trials on a busy machine. † marks the commit that recorded a figure, where the journal names no build. Slowdowns are relative to a local copy.
@@ -11,17 +11,17 @@ and many are single trials on a busy machine. † marks the commit that recorded
 | Analyses that were not tuned on: total 1.3, and worst run 2 unless its reads are unknowable | No suite is still held out. First figures: 2.79, and over 3.7. After tuning: 2.04 to 2.08 and 2.02 to 2.10, with worst runs of 5.7 and 9.9 | 4ff7053, c8d7889; 7fbf7a88 | Emulated | [held-out-idioms](held-out-idioms.md), [time-account](time-account.md) | Missed |
 | The day's mix at scale 0.25: 1.25 | 1.44 to 1.49 | 7fbf7a88 | Emulated | [time-account](time-account.md) | Missed |
 | The first 31 idioms: total 1.5, median 1.35 | Every second one: 1.91 to 2.16; 1.67 to 1.74. With 8 later idioms: 2.41 to 2.47 | 7fbf7a88 | Emulated | [time-account](time-account.md) | Missed |
-| The library workloads: first runs 1.25, exact reruns 1.1 times the floor plus 0.3 s | | | | | Not measured |
+| The library workloads: first runs 1.25, exact reruns 1.1 times the floor plus 0.3 s | Four of seven: first runs 1.40 to 2.07, and reruns 0.94 to 1.54 | 7fbf7a88 | Emulated | [Below](#last-measurements) | Missed |
 | Launch and exit: 0.16 s | 0.27 to 0.28 s | 7fbf7a88 | Emulated | [time-account](time-account.md) | Missed |
 | Any run on any link: 1.05 times its time with `--no-prefetch` | Two Parquet columns: 1.0 to 1.3. Earlier, eleven other runs were faster with prefetch | 4ae5aaa1 | Emulated | [competing-plans](competing-plans.md), [prefetch-regression](prefetch-regression.md) | Missed |
 | Memory besides the cache: 60 MiB, not growing | After a scan: median 46 MiB, but up to 90. Earlier, 57 and 62 in two runs of the mix. Growth was not measured | 7fbf7a88 | Loopback | [time-account](time-account.md), [launch-time](launch-time.md) | Missed |
 | **A worker with 4 busy cores** | | | | | |
 | Analyses that were not tuned on: total 1.25, median 1.2, worst 1.6 | After tuning, at scale 0.125: 1.79 to 1.90; 1.62 to 1.68; 3.4 to 3.9 | 7fbf7a88 | Emulated | [time-account](time-account.md) | Missed |
 | Their added CPU time, median: 2 s/GB | 6.1 to 9.1 s/GB | 7fbf7a88 | Emulated | [time-account](time-account.md) | Missed |
-| A scan by `read` on 4 cores: 1.6 GB/s, which is twice JuiceFS's rate, and 1.5 CPU s/GB | 0.78 and 0.85 GB/s; 2.7 and 2.5 s/GB | 330e2e3 | Loopback | [byte-path](byte-path.md) | Missed |
+| A scan by `read` on 4 cores: 1.6 GB/s, which is twice JuiceFS's rate, and 1.5 CPU s/GB | 1.16 to 1.30 GB/s; 1.6 to 1.8 s/GB | 7fbf7a88 | Loopback | [Below](#last-measurements), [byte-path](byte-path.md) | Missed |
 | The same on 2 cores: 1.0 GB/s | 0.58 and 0.48 GB/s | 330e2e3 | Loopback | [byte-path](byte-path.md) | Missed |
-| Shuffled `mmap`, 4 readers: 1.2 GB/s and 2.5 CPU s/GB | Only the mount server's part: 1.3 s/GB | ca54b244† | Loopback | [mount-reads](mount-reads.md) | Not measured |
-| A pass from the disk tier: 1.0 CPU s/GB | Only its lower bound: 0.75 s/GB | 6015a711† | Calculated | [cache-design](cache-design.md) | Not measured |
+| Shuffled `mmap`, 4 readers: 1.2 GB/s and 2.5 CPU s/GB | 0.74 to 0.84 GB/s; 3.0 to 3.2 s/GB | 7fbf7a88 | Loopback | [Below](#last-measurements), [mount-reads](mount-reads.md) | Missed |
+| A pass from the disk tier: 1.0 CPU s/GB | 1.2 to 1.9 s/GB, with 15 to 25% of it fetched again | 7fbf7a88 | Loopback | [Below](#last-measurements), [cache-design](cache-design.md) | Missed |
 | A predicted 4 KiB read or page fault: 35 µs | A cached read through the mount: 64 to 75 µs. A pushed page: median 15 to 23 µs, mean 160 to 323 | 7fbf7a88; ca54b244† | Loopback | [time-account](time-account.md), [mount-reads](mount-reads.md) | Missed |
 | CPU time of an unpredictable read: 2 ms on average | Prediction alone: 2.1 ms a read in one run, and about 10 ms a wait in another | d9bacca1† | Emulated | [lookahead-stacks](lookahead-stacks.md), [gathers](gathers.md) | Missed |
 | **The budget** | | | | | |
@@ -44,7 +44,7 @@ and many are single trials on a busy machine. † marks the commit that recorded
 | No wrong byte, mixed version, or lost version or result in 1,000 faults under load | None in 986 faults of nodes and 2,365 of workers. Power loss was not among them | 7fbf7a88 | One machine | [promise-check](promise-check.md) | Met |
 | A node is killed, or goes silent, under 200 readers: p99 of the added stall 0.25 and 0.5 s, and no failed run | 0.53 to 1.92 s, and 1.04 to 1.76 s, but 0.42 to 0.69 s without a fault. No run failed | 6e669204 | Real | [many-machines](many-machines.md) | Missed |
 | A node is 10 to 100 times slower: p99 of 4 MiB reads 2 times, a publish 1.5 times, and the status names it | Reads 1.04 times at most, and named after 24 s. A publish loses 4 to 5 s, so a short one misses | f95c8866†; b71fe11f† | Emulated; calculated for a publish | [slow-nodes](slow-nodes.md), [placement](placement.md) | Missed |
-| New jobs wait and run if all replicas are unreachable for 60 s | They wait for the stall timeout of 300 s. `test_admission_wait.py` shows that for a shorter outage; one of 60 s was not timed | 7fbf7a88 | Loopback | [replaced-tests](replaced-tests.md) | Not measured |
+| New jobs wait and run if all replicas are unreachable for 60 s | They wait for the stall timeout of 300 s, and ran after a tester had cut off all replicas for 60 s | f591d698 | Emulated | [replaced-tests](replaced-tests.md) | Met |
 | Usable share of unequal disks: 85% | At least 90%. A running cluster of 4 nodes took 85% with no disk full | b71fe11f† | Calculated; loopback | [placement](placement.md) | Met |
 | Repair of a node of 4 TB on an idle cluster of 100: 30 minutes | Median 14, worst 29, with the links as the limit | 448b2e1b† | Calculated | [repair-speed](repair-speed.md) | Met |
 | **Versions** | | | | | |
@@ -58,3 +58,18 @@ and many are single trials on a busy machine. † marks the commit that recorded
 That row was simulated for this table, with `create_scattered_reads` and `simulate_rerun` of `tests/unit/test_scheduler.py`, on `wan`, with a memory tier of at most 64 MiB.
 Twice the budget was read 3 and 8 times, 10 times the budget 3 times, and 50 times the budget twice. [scheduler.md](scheduler.md) has 1.06 and 1.20 for the two cases that now take 1.19 and 1.34,
 with a reader of half the speed. The cause of the difference was not examined. The benchmarks' small worker has 128 MiB, where the goal is met.
+
+## Last measurements
+
+**Library workloads.** One pass of `benchmarks.main_job --short --suites SUITE`, four suites at once on 8 cores each of an otherwise idle machine. Every output matched.
+
+| Suite | First run | Exact rerun | Another subject | GB read; fetched by the first run |
+| --- | --- | --- | --- | --- |
+| `duckdb_parquet` | 2.07 | 1.54 | 2.42 | 0.71; 2.40 |
+| `mne_epochs` | 1.44 | 0.94 | 1.64 | 0.60; 3.26 |
+| `phy_memmap` | 1.68 | 1.16 | 1.73 | 0.41; 0.58 |
+| `spikeinterface_analyzer` | 1.40 | 1.48 | 1.71 | 0.58; 1.21 |
+
+**Throughput.** Four processes on 4 cores each read a file of 1 GiB in pieces of 1 MiB, and added one byte of each page. The cluster had 8 storage nodes on other cores, over loopback, and the budget was 6 GiB.
+Slurm's variables stated 2 GiB of memory, without a cgroup. Each case ran three times, and found the traces of the earlier runs. Times are from launch to exit, and include the analysis's own.
+The pass from the disk tier is the difference between runs of two passes and of one.

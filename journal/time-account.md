@@ -232,7 +232,9 @@ The vCPUs waited 2, 2 and 215 s for the host in the passes of 7fbf7a88, and 1, 1
 | GB fetched | 3.9, 4.0, 4.0 | 7.4, 7.6, 7.5 | 10.0, 10.2, 10.1 | | |
 
 - **Three runs are slower than at 9fa215b in every pass:** `pool_of_pixel_patches` (13.9, 15.7, 15.7 against 8.2, 6.7, 6.7), `planes_while_running` (3.9, 4.0, 3.1 against 2.7, 2.4, 2.8)
-  and `motion_correction.version` (2.2, 2.1, 2.0 against 1.8, 1.9, 1.8). No account of single runs was kept, so the causes are not known.
+  and `motion_correction.version` (2.2, 2.1, 2.0 against 1.8, 1.9, 1.8). One later run of each build examined the first two.
+  `pool_of_pixel_patches` took 9.7 at f591d698, 16.8 with the [page budget](small-reads.md) (e1ac240d) and 17.6 at 7fbf7a88. Its waits, mostly for the disk tier, rose from 4,300 to 8,100, and its prediction
+  from 6 to 15 CPU s. Pages outside the budget had probably served it as a cache. The budget is a promise, so it stays. `planes_while_running` fetched either 0.5 GB or 1.2 to 1.4, and both occurred with the page budget.
 - **The stall is a seventh to about a third of that of 9fa215b.** Without any, the first two passes would still take 1.3 in `day`, 1.4 to 1.5 in `real`, and 1.6 to 1.7 in `idioms` (calculated).
 - The ranges of `day` and `real` overlap those of 6c57619, which had another seed. `isolation_distances` no longer times out.
 - The short form of `idioms` has 15 of the first 31. Those took 2.16, 2.13 and 1.91, with medians of 1.71, 1.74 and 1.67. At 9fa215b they took 4.44, 4.07 and 4.03.
