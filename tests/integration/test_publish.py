@@ -3,7 +3,6 @@
 import ctypes
 import json
 import mmap
-import multiprocessing
 import os
 import shutil
 import socket
@@ -14,11 +13,13 @@ import tempfile
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 from pinch.common.errors import UsageError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import MAX_INLINE_BYTES
+from pinch.tools import process_pool
 from pinch.tools.publisher import batches, publish
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.local_source import LocalSource
@@ -73,17 +74,25 @@ def test_several_processes_publish_many_small_files(cluster, tmp_path, monkeypat
 
 def test_upload_process_ignores_ctrl_c_while_it_starts(cluster, tmp_path, monkeypatch, capfd):
     monkeypatch.setattr(batches, "BATCH_PIECE_COUNT", 5)
-    hook = b"import signal, sys\nif '--multiprocessing-fork' in sys.argv: signal.raise_signal(signal.SIGINT)"
-    monkeypatch.setenv("PYTHONPATH", str(write_tree(tmp_path / "hook", {"sitecustomize.py": hook})))
+    create_command = process_pool.create_python_command
+    code = (
+        f"import os, signal, sys; print(file=open('{tmp_path}/started', 'a'), flush=True); "
+        "signal.raise_signal(signal.SIGINT); os.execv(sys.argv[1], sys.argv[1:])"
+    )
+    interrupt = [sys.executable, "-c", code]
+    monkeypatch.setattr(
+        process_pool, "create_python_command", lambda *names: interrupt + create_command(*names)
+    )
     files = create_random_files(20, 3000, 1)
     assert cluster.read_files(cluster.publish_files(files, process_count=2).label) == files
-    assert capfd.readouterr().err == ""
+    assert capfd.readouterr().err == "" and (tmp_path / "started").read_text() == "\n\n"
 
 
 def test_error_in_an_upload_process_is_reported_alone(cluster, tmp_path, monkeypatch, capfd):
     monkeypatch.setattr(batches, "BATCH_PIECE_COUNT", 5)
     name = create_dataset_name()
     write_tree(tmp_path, create_random_files(200, 3000, 1))
+    initial_children = set(psutil.Process().children())
 
     def delete_file(step, done_bytes, total_bytes):
         if step == "uploading":
@@ -91,7 +100,7 @@ def test_error_in_an_upload_process_is_reported_alone(cluster, tmp_path, monkeyp
 
     with pytest.raises(UsageError, match="file-00020: No such file"):
         cluster.publish_directory(tmp_path, name, process_count=2, report_progress=delete_file)
-    assert multiprocessing.active_children() == []
+    assert set(psutil.Process().children()) <= initial_children
     assert capfd.readouterr().err == ""
     assert_not_published(cluster, name)
 

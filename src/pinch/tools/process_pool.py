@@ -7,7 +7,10 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
+import queue
+import select
 import signal
+import subprocess
 import threading
 from collections.abc import (
     AsyncIterator,
@@ -15,16 +18,16 @@ from collections.abc import (
     Callable,
     Iterator,
 )
-from concurrent.futures import ProcessPoolExecutor
-from concurrent.futures.process import BrokenProcessPool
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 import uvloop
 
 from pinch.common.config import ClientConfig
 from pinch.common.errors import PinchError
 from pinch.common.system.allocator import retain_large_buffers
+from pinch.common.system.python_command import create_python_command
 from pinch.common.system.resources import get_memory_limit
 from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.loop_exceptions import log_loop_exception
@@ -81,56 +84,75 @@ class BatchProcessPool(NamedTuple):
 def _start_processes(
     process_count: int, config: ClientConfig, create_handler: HandlerFactory[T, R]
 ) -> Iterator[Callable[[T], Awaitable[R]]]:
-    context = multiprocessing.get_context("spawn")
-    # The processes exit when this pipe closes, which also happens if this process is killed.
-    reader, writer = context.Pipe(duplex=False)
-    executor = ProcessPoolExecutor(
-        process_count, context, _initialize_process, (reader, config, create_handler)
-    )
+    """Each process has its own connection, so its death is an EOF even in the middle of a result.
 
-    def submit_batch(batch: T) -> Awaitable[R]:
-        # A new process inherits the mask, so that Ctrl-C during its imports prints no traceback.
-        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+    ProcessPoolExecutor would then wait forever, and its processes import from the working directory.
+    """
+    idle_connections: queue.SimpleQueue[Connection] = queue.SimpleQueue()
+    new_connections: set[Connection] = set()
+
+    def handle_batch(batch: T) -> R:
+        connection = idle_connections.get()
         try:
-            return asyncio.wrap_future(executor.submit(_handle_batch, batch))
+            if connection in new_connections:
+                new_connections.remove(connection)
+                connection.send((config, create_handler))
+            connection.send(batch)
+            result: R
+            result, error = connection.recv()
+        except (EOFError, OSError):
+            raise PinchError("a transfer process was killed; run the command again to resume") from None
         finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+            idle_connections.put(connection)
+        if error:
+            raise error
+        return result
 
+    with contextlib.ExitStack() as stack:
+        connections = [tuple(map(stack.enter_context, multiprocessing.Pipe())) for _ in range(process_count)]
+        executor = ThreadPoolExecutor(process_count)
+        stack.callback(executor.shutdown, cancel_futures=True)
+        for connection, child_connection in connections:
+            stack.callback(stack.enter_context(_start_process(child_connection)).kill)
+            new_connections.add(connection)
+            idle_connections.put(connection)
+        yield lambda batch: asyncio.wrap_future(executor.submit(handle_batch, batch))
+
+
+def _start_process(connection: Connection) -> subprocess.Popen[bytes]:
+    # The process inherits the mask, so that Ctrl-C prints no traceback.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
     try:
-        yield submit_batch
-    except BrokenProcessPool:
-        raise PinchError("a transfer process was killed; run the command again to resume") from None
+        with connection:
+            command = create_python_command(__name__, "serve_batches")
+            return subprocess.Popen(command, stdin=connection.fileno())
     finally:
-        writer.close()
-        executor.shutdown(cancel_futures=True)
-        reader.close()
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
 
-class _ProcessState(NamedTuple):
-    runner: asyncio.Runner
-    handle_batch: Callable[[Any], Any]
-    exit_stack: contextlib.AsyncExitStack
-
-
-_process_state: _ProcessState
-
-
-def _initialize_process(pipe: Connection, config: ClientConfig, create_handler: HandlerFactory[T, R]) -> None:
-    global _process_state
+def serve_batches() -> None:
+    """The main function of a pool's process. Its standard input is the connection to the pool."""
 
     def exit_when_closed() -> None:
-        pipe.poll(None)
+        poller = select.poll()
+        poller.register(0, select.POLLHUP)
+        poller.poll()
         os._exit(0)
 
     retain_large_buffers()
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_when_closed, daemon=True).start()
+    connection = Connection(0)
     runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
     runner.get_loop().set_exception_handler(log_loop_exception)
     exit_stack = contextlib.AsyncExitStack()
-    metadata = runner.run(exit_stack.enter_async_context(connect_cluster(config, KEEPALIVE_SECONDS)))
-    _process_state = _ProcessState(runner, create_handler(metadata), exit_stack)
-
-
-def _handle_batch(batch: object) -> Any:
-    return _process_state.runner.run(_process_state.handle_batch(batch))
+    with contextlib.suppress(EOFError, ConnectionError):
+        config, create_handler = connection.recv()
+        metadata = runner.run(exit_stack.enter_async_context(connect_cluster(config, KEEPALIVE_SECONDS)))
+        handle_batch = create_handler(metadata)
+        while True:
+            batch = connection.recv()
+            try:
+                connection.send((runner.run(handle_batch(batch)), None))
+            except Exception as error:
+                connection.send((None, error))
+    os._exit(0)

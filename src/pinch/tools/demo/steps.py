@@ -18,7 +18,7 @@ from pinch.worker.ipc.messages import Report
 SUBJECT_COUNT = 4
 RECORDING_BYTES = 96 << 20
 CACHE_BUDGET = "32MiB"
-ANALYSIS = [sys.executable, "-m", "pinch.tools.demo.analysis"]
+ANALYSIS = [sys.executable, "-P", "-m", "pinch.tools.demo.analysis"]
 
 
 def run_demo(directory: Path) -> None:
@@ -56,7 +56,7 @@ def run_demo(directory: Path) -> None:
 
 def call_pinch(environment: dict[str, str], *arguments: str) -> str:
     click.secho(f"\n$ pinch {shlex.join(arguments)}", bold=True)
-    command = [sys.executable, "-m", "pinch", *arguments]
+    command = [sys.executable, "-P", "-m", "pinch", *arguments]
     result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True)
     if result.returncode:
         raise PinchError(f"`pinch {arguments[0]}` exited with status {result.returncode}")

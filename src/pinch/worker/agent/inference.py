@@ -21,6 +21,7 @@ import msgspec
 
 from pinch.common.errors import PinchError
 from pinch.common.system.procfs import read_cpu_seconds
+from pinch.common.system.python_command import create_python_command
 from pinch.common.system.resources import get_memory_limit
 from pinch.model.access import BLOCK_INDEX_MASK, Extent, get_block_keys
 from pinch.model.digest import BLOCK_BYTES, Buffer, ChunkReference, count_blocks
@@ -58,11 +59,6 @@ POLL_SECONDS = 0.001
 FETCH_TIMEOUT_SECONDS = 2
 MAX_PREFETCH_BLOCKS = 64
 MAX_PLAN_COUNT = 4
-# Isolated from the working directory, the environment and .pth files, but with the agent's import path.
-BOOTSTRAP = (
-    "import sys; sys.path = sys.argv[1:]; "
-    "from pinch.worker.lookahead.process import serve_agent; serve_agent()"
-)
 ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     "OMP_NUM_THREADS": "1",
@@ -79,7 +75,6 @@ _running_hosts: set["InferenceHost"] = set()
 
 def spawn_process(descriptors: dict[int, int]) -> int:
     """`descriptors` maps the new process's numbers to this one's."""
-    import_path = [entry for entry in sys.path if entry not in ("", os.getcwd())]
     inherited = {name: os.environ[name] for name in ("LD_LIBRARY_PATH",) if name in os.environ}
     with contextlib.ExitStack() as stack:
         actions: list[tuple[Any, ...]] = []
@@ -89,15 +84,7 @@ def spawn_process(descriptors: dict[int, int]) -> int:
             actions.append((os.POSIX_SPAWN_DUP2, copy, number))
         return os.posix_spawn(
             sys.executable,
-            [
-                sys.executable,
-                "-I",
-                "-S",
-                "-c",
-                BOOTSTRAP,
-                *import_path,
-                str(Path(source.__file__).parents[3]),
-            ],
+            create_python_command("pinch.worker.lookahead.process", "serve_agent", "-S"),
             ENVIRONMENT | inherited,
             file_actions=[
                 *actions,

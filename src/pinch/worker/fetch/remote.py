@@ -2,26 +2,19 @@
 
 import asyncio
 import itertools
-import os
 import socket
 import subprocess
-import sys
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 from pinch.common.system.notices import print_notice
+from pinch.common.system.python_command import create_python_command
 from pinch.common.system.threads import try_start_thread
 from pinch.common.transport.sources import Source
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import ChunkReference
 from pinch.worker.fetch import jobs
 from pinch.worker.fetch.response import Outcome
-
-# Isolated from the working directory, the environment and .pth files, but with the agent's import path.
-BOOTSTRAP = (
-    "import sys; sys.path = sys.argv[1:]; from pinch.worker.fetch.process import serve_agent; serve_agent()"
-)
 
 _identifiers = itertools.count(1)
 
@@ -40,11 +33,10 @@ class FetchProcess:
         self._callbacks: dict[int, Callable[[Any], None]] = {}
         self._loop = asyncio.get_running_loop()
         self.exit_future: asyncio.Future[None] = self._loop.create_future()
-        import_path = [entry for entry in sys.path if entry not in ("", os.getcwd())]
         connection, child_connection = socket.socketpair()
         with child_connection:
             self._process = subprocess.Popen(
-                [sys.executable, "-I", "-S", "-c", BOOTSTRAP, str(Path(__file__).parents[3]), *import_path],
+                create_python_command("pinch.worker.fetch.process", "serve_agent", "-S"),
                 stdin=child_connection.fileno(),
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
