@@ -16,6 +16,21 @@ The context is the adjacent characters, Python's own parser, `shlex` for nested 
 field is replaced if the program has no variable `data`, since it could otherwise only raise `NameError`. The same rule makes it
 safe to parse any argument as Python, without knowing the interpreter. Plain arguments import neither `ast` nor `shlex`.
 
+## Quoting
+
+**Problem.** In `~/thesis 2027`, `--results-directory waveform -- sh -c '... > {results}/x'` overwrote `~/thesis`.
+
+| Option | Why not, or why |
+| --- | --- |
+| Quote the value for its context (not built) | The context is unknowable: `eval`, `ssh`, `make` and a nested `sh -c` parse the text again |
+| Refuse such a value in a program's text (not built) | It refuses the first example of the docs, and misses `make OUT={results}` |
+| A relative path (not built) | `cd` changes its meaning |
+| `/proc/PID/cwd/...` (not built) | It needs access to the launcher, and stored paths would break when the run ends |
+| **A permanent symlink to the ancestor that has the character**, named after its target | The value is safe in any quoting, and the same in every run |
+
+The last name stays, since `find`, `rm -r` and `cp -r` treat a symlink unlike a directory. If it has a special character, the user has typed it:
+a plain argument gets it as it is, and a program's text is refused. The variables keep the real path, for a container that lacks the symlink.
+
 ## Pinning
 
 **Problem.** Inside a run of `study@1`, `pinch cat study/gain.txt` returned the bytes of `study@2`.

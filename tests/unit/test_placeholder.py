@@ -1,5 +1,6 @@
 """In each command, @ marks a {data} that stands for the mount. One that is written out must stay."""
 
+import os
 import shlex
 
 import pytest
@@ -82,3 +83,12 @@ def test_chosen_placeholder_is_replaced_everywhere_and_alone():
     command = ["{data}", "{url}", "{results}", "a%%.b", "{data:raw}"]
     assert expand_command(command, "%%") == ["{data}", "{url}", "{results}", "a@.b", "/raw"]
     assert expand_command(command, "") == [*command[:4], "/raw"]
+
+
+@pytest.mark.parametrize("program", [["cat"], ["awk", "1"], ["Rscript", "a.R"], ["sh", "a.sh"]])
+def test_work_is_linear_in_the_argument_count(program, monkeypatch):
+    calls, get_name = [], os.path.basename
+    monkeypatch.setattr(os.path, "basename", lambda path: calls.append(path) or get_name(path))
+    command = program + [f"{{data}}/trial {index}.txt" for index in range(300)]
+    assert len(parse_command(command, None, []).list_placeholders()) == 300
+    assert len(calls) < 20 * len(command)

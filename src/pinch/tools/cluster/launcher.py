@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
+import shlex
 import shutil
 import signal
 import subprocess
@@ -239,7 +240,8 @@ async def _wait_until_ready(
             status = await fetch_status(metadata, STATUS_TIMEOUT_SECONDS + len(cluster.nodes) / 100)
             problem = _describe_unready_node(status, {node.name for node in nodes})
         except ProtocolMismatchError as error:
-            remedy = f"`pinch cluster down {directory}` stops the nodes of the other release"
+            command = f"pinch cluster down {shlex.quote(str(directory))}"
+            remedy = f"`{command}` stops the nodes of the other release"
             raise ProtocolMismatchError(f"{error}. {remedy}") from None
         except UnavailableError as error:
             problem = str(error)

@@ -1,6 +1,7 @@
 """Detects an append of an output directory that would leave out the deletions of its run."""
 
 import os
+import shlex
 import stat
 from collections.abc import Iterable
 from urllib.parse import unquote_to_bytes
@@ -62,7 +63,7 @@ class DeletionChecker:
                     continue
                 problem = (
                     f"the run has deleted it, but it would be inherited from {base.version.label}: "
-                    f"use `pinch save`, or pass --remove {os.fsdecode(root)} to apply it. "
+                    f"use `pinch save`, or pass --remove {shlex.quote(os.fsdecode(root))} to apply it. "
                     f"To leave out all of the run's deletions, pass --exclude {os.fsdecode(OVERLAY_NAME)}"
                 )
                 raise create_source_error(self._source.root, local_path, problem)

@@ -40,6 +40,7 @@ from pinch.worker.run.notifier import AgentNotifier
 from pinch.worker.run.open_files import OutputFiles
 from pinch.worker.run.plan import RunPlan, create_environment, create_placeholder_values
 from pinch.worker.run.process_tree import check_procfs, describe_processes
+from pinch.worker.run.safe_paths import create_safe_path
 from pinch.worker.run.status import StatusListener, answer_requests
 from pinch.worker.run.supervisor import Job
 
@@ -94,6 +95,10 @@ class Launcher:
         self._mounts.serve_versions(self._versions, self._inputs)
         if self._gateway:
             self._gateway.serve_version(self._versions[0])
+        self._values = create_placeholder_values(
+            [version.label for version in self._versions], self._mounts.directories, self._results.path
+        )
+        self._command = self._expand_command()
         self._listener = StatusListener(address)
         self._detector = HangDetector(
             announcement.agent_pid,
@@ -129,20 +134,25 @@ class Launcher:
         addresses = [*self._mounts.owner_addresses, *list_enclosing_addresses()]
         return list(dict.fromkeys(filter(None, [*addresses, self._settings.enclosing_run.agent_address])))
 
+    def _expand_command(self) -> list[str]:
+        names = set(self._plan.template.list_placeholders())
+        values = {name: create_safe_path(value) for name, value in self._values.items() if name in names}
+        if gateway := self._gateway:
+            values |= {"http": gateway.endpoint.http_url, "s3": gateway.endpoint.s3_url}
+        return self._plan.template.expand_placeholders(values)
+
     def _create_job(self, search_paths: dict[str, str]) -> Job:
         labels, directories = [version.label for version in self._versions], self._mounts.directories
-        values = create_placeholder_values(labels, directories, self._results.path)
-        environment = create_environment(get_original_environment() | search_paths, values) | {
+        environment = create_environment(get_original_environment() | search_paths, self._values) | {
             AGENT_ADDRESS_VARIABLE: self._address,
             RUNS_VARIABLE: " ".join([*self._list_enclosing_addresses(), self._address]),
             VERSION_VARIABLE: labels[0],
             PINS_VARIABLE: format_pins(self._settings.enclosing_run.pins, self._plan.references, labels),
         }
         if gateway := self._gateway:
-            values |= {"http": gateway.endpoint.http_url, "s3": gateway.endpoint.s3_url}
             environment = gateway.endpoint.create_environment(environment, gateway.has_s3)
         return Job(
-            self._plan.template.expand_placeholders(values),
+            self._command,
             environment,
             self._address,
             self._plan.background_timeout_seconds,

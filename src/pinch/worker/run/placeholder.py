@@ -10,6 +10,8 @@ import re
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from pinch.common.errors import UsageError
+
 NAMES = ("data", "url", "results", "http", "s3")
 MARKER = rf"\{{(?:{'|'.join(NAMES)})_(\d+)_\}}"
 # An absolute path cannot start after these: ${data}, $hash{data}, \input{data}, #{data}, output/{data}.
@@ -24,6 +26,7 @@ INLINE_OPTIONS = {
         r"-[a-z]*[eE]|-[pr]|--eval|--print|-batch"
     ),
 }
+SPECIAL_CHARACTER = r"[^\w@%+=:,./-]"  # A shell or a string literal may give it a meaning.
 HERE_DOCUMENT = r"<<-?\s*['\"]?(\w+)['\"]?[^\n]*\n(.*?)\n\s*\1\b"
 
 
@@ -34,10 +37,37 @@ class CommandTemplate(NamedTuple):
         return [name for pieces in self.words for name in pieces[1::2]]
 
     def expand_placeholders(self, values: dict[str, str]) -> list[str]:
-        return [
-            "".join(values[piece] if index % 2 else piece for index, piece in enumerate(pieces))
-            for pieces in self.words
-        ]
+        """Raise UsageError for a value with a SPECIAL_CHARACTER that is not part of a plain argument."""
+        command: list[str] = []
+        for pieces in self.words:
+            for name in pieces[1::2]:
+                if re.search(SPECIAL_CHARACTER, values[name]) and (
+                    re.search(SPECIAL_CHARACTER, "".join(pieces[::2])) or awaits_shell_text(command)
+                ):
+                    raise UsageError(
+                        f"{{{name}}} is {values[name]!r}, whose spaces or special characters need quoting in "
+                        f'a program\'s text: write "${get_placeholder_variable(name)}" there, or use a '
+                        "directory whose name has only letters, digits and the characters _-.,:=+%@"
+                    )
+            command.append(
+                "".join(values[piece] if index % 2 else piece for index, piece in enumerate(pieces))
+            )
+        return command
+
+
+def get_placeholder_variable(name: str) -> str:
+    """Return the environment variable of {data}, {data:NAME} or {results}."""
+    return "PINCH_" + re.sub(r"\W", "_", name).upper()
+
+
+def awaits_shell_text(earlier_words: list[str]) -> bool:
+    """Whether the word after `earlier_words` is the operand of a shell's option -c."""
+    has_option = False
+    for word in reversed(earlier_words):
+        if not word.startswith("-"):
+            return has_option and is_shell_name(word)
+        has_option |= bool(re.fullmatch(r"-\w*c\w*", word))
+    return False
 
 
 def parse_command(command: list[str], placeholder: str | None, dataset_names: list[str]) -> CommandTemplate:
@@ -95,53 +125,55 @@ def find_non_paths(words: list[str]) -> Iterator[int]:
 
 
 def find_program_syntax(words: list[str], name: str) -> Iterator[int]:
+    inline_indexes, last_operand = set(find_inline_programs(words)), ""
     for position, word in enumerate(words):
-        if not (occurrences := list(iterate_occurrences(word))):
-            continue
-        earlier_words = [os.path.basename(earlier) for earlier in words[:position]]
-        if is_inline_program(earlier_words):
+        occurrences = list(iterate_occurrences(word))
+        if position in inline_indexes:
             for index, before, after in occurrences:
                 is_string = before.endswith(("'", '"')) and after.startswith(before[-1])
                 if not (is_string or after.startswith("/")) or re.search(r"(@|glue\(\s*['\"])\Z", before):
                     yield index
-        elif re.search(r"[\s'\"(;]", word):  # Otherwise it is a plain argument.
-            if not is_shell_program(earlier_words):
+        elif occurrences and re.search(r"[\s'\"(;]", word):  # Otherwise it is a plain argument.
+            indexes = None
+            if not is_shell_name(last_operand):
                 from pinch.worker.run.python_text import find_python_syntax
 
-                if (indexes := find_python_syntax(word.removeprefix("-c"), MARKER, name)) is not None:
-                    yield from indexes
-                    continue
-            yield from find_shell_syntax(word, name)
+                indexes = find_python_syntax(word.removeprefix("-c"), MARKER, name)
+            yield from find_shell_syntax(word, name) if indexes is None else indexes
+        if not os.path.basename(word).startswith("-"):
+            last_operand = word
 
 
-def is_inline_program(earlier_words: list[str]) -> bool:
-    """Whether the word after `earlier_words` is the text of a program in INLINE_OPTIONS."""
-    for position, word in enumerate(earlier_words):
+def find_inline_programs(words: list[str]) -> Iterator[int]:
+    """Yield the indexes of the words that are the text of a program in INLINE_OPTIONS."""
+    names = list(map(os.path.basename, words))
+    for start, word in enumerate(names, 1):
         for program, option in INLINE_OPTIONS.items():
             if re.fullmatch(program, word):
-                arguments = earlier_words[position + 1 :]
                 if option is None:
-                    return awaits_program(word, arguments)
-                return bool(arguments and re.fullmatch(option, arguments[-1]))
-    return False
+                    yield from (start + index for index in find_first_operand(word, names[start:]))
+                else:
+                    yield from (
+                        index + 1 for index in range(start, len(names)) if re.fullmatch(option, names[index])
+                    )
+                return
 
 
-def awaits_program(program: str, arguments: list[str]) -> bool:
-    """Whether the word after these arguments of awk or jq is its first operand, and no file has the text."""
+def find_first_operand(program: str, arguments: list[str]) -> Iterator[int]:
+    """Yield the indexes at which awk or jq expects its first operand, unless a file has its program."""
     value_counts = {"--arg": 2, "--argjson": 2, "--slurpfile": 2, "--rawfile": 2, "--indent": 1, "-L": 1}
     if program.endswith("awk"):
         value_counts = {"-F": 1, "-v": 1, "-i": 1}
     position = 0
     while position < len(arguments):
+        yield position
         if not re.match("-.", word := arguments[position]) or word in ("-f", "--file", "--from-file"):
-            return False
+            return
         position += 1 + value_counts.get(word, 0)
-    return position == len(arguments)
 
 
-def is_shell_program(earlier_words: list[str]) -> bool:
-    operands = [word for word in earlier_words if not word.startswith("-")]
-    return bool(operands and re.fullmatch(SHELLS, operands[-1]))
+def is_shell_name(word: str) -> bool:
+    return bool(re.fullmatch(SHELLS, os.path.basename(word)))
 
 
 def find_shell_syntax(text: str, name: str) -> Iterator[int]:

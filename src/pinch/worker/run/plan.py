@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
-from pinch.worker.run.placeholder import CommandTemplate, parse_command
+from pinch.worker.run.placeholder import CommandTemplate, get_placeholder_variable, parse_command
 
 DEFAULT_BACKGROUND_TIMEOUT_SECONDS = 60.0
 GATEWAY_PLACEHOLDERS = frozenset({"http", "s3"})
@@ -75,7 +75,7 @@ def uses_only_gateway(options: RunOptions, template: CommandTemplate) -> bool:
 
 
 def get_data_variable(name: str) -> str:
-    return "PINCH_DATA_" + re.sub(r"\W", "_", name).upper()
+    return get_placeholder_variable(f"data:{name}")
 
 
 def check_references(references: list[str]) -> None:
@@ -139,9 +139,6 @@ def create_placeholder_values(labels: list[str], directories: list[str], results
 def create_environment(inherited: dict[str, str], values: dict[str, str]) -> dict[str, str]:
     """Return `inherited` with a variable for each directory among the placeholders' `values`."""
     environment = {name: value for name, value in inherited.items() if name != "PINCH_DATA"}
-    environment["PINCH_RESULTS"] = values["results"]
-    for placeholder, value in values.items():
-        kind, _, dataset_name = placeholder.partition(":")
-        if kind == "data":
-            environment[get_data_variable(dataset_name) if dataset_name else "PINCH_DATA"] = value
-    return environment
+    return environment | {
+        get_placeholder_variable(name): value for name, value in values.items() if name != "url"
+    }

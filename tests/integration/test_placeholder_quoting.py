@@ -1,0 +1,66 @@
+"""A placeholder's value means its directory in any quoting, or the run is refused."""
+
+import os
+import sys
+
+import pytest
+
+SPECIAL_NAMES = ["thesis 2027", "Bob's", 'a"b', "$(touch x)", "a;b&c", "[a]*", "a\\n\tb\nc", "a\udcff"]
+SCRIPT = """
+    cat {data}/input > {results}/plain; cat "{data}/input" > "{results}/double"
+    cat '{data}/input' > '{results}/single'; eval "cat {data}/input > {results}/nested"
+    "$0" -c 'import shutil; shutil.copy("{data}/input", "{results}/python")'
+    cp $1/input $2/argument; mkdir {results}/tmp; rm -rf {results}/tmp
+    test {results} -ef "$PINCH_RESULTS"; test -n "$(find {data} -name input)"
+"""
+RESULT_NAMES = ["argument", "double", "nested", "plain", "python", "single"]
+
+
+@pytest.fixture(scope="module")
+def version(cluster):
+    return cluster.publish_files({"input": b"1\n"})
+
+
+def run_script(cluster, version, options, **arguments):
+    command = ["sh", "-ec", SCRIPT, sys.executable, "{data}", "{results}"]
+    return cluster.run_pinch("run", version.label, *options, "--", *command, **arguments)
+
+
+def list_results(directory):
+    return sorted(path.name for path in directory.glob("[a-z]*") if path.read_text() == "1\n")
+
+
+@pytest.mark.parametrize("name", SPECIAL_NAMES, ids=map(ascii, SPECIAL_NAMES))
+def test_working_directory_may_have_any_name(cluster, version, tmp_path, name):
+    (directory := tmp_path / name / "project").mkdir(parents=True)
+    run_script(cluster, version, ["--results-directory", "results", "--mount-path", "data"], cwd=directory)
+    assert list_results(directory / "results") == RESULT_NAMES
+    assert (os.listdir(tmp_path), os.listdir(directory)) == ([name], ["results"])
+
+
+def test_default_directories_may_have_spaces(cluster, version, tmp_path):
+    variables = {"XDG_STATE_HOME": f"{tmp_path}/my state", "PINCH_MOUNT_ROOT": f"{tmp_path}/my mounts"}
+    run_script(cluster, version, [], environment=cluster.environment | variables, cwd=tmp_path)
+    [directory] = (tmp_path / "my state/pinch/results").iterdir()
+    assert list_results(directory) == RESULT_NAMES
+    assert sorted(os.listdir(tmp_path)) == ["my mounts", "my state"]
+    for link in os.scandir(f"/tmp/pinch-links-{os.geteuid()}"):
+        if os.readlink(link).startswith(f"{tmp_path}/"):
+            os.unlink(link)
+
+
+@pytest.mark.parametrize(
+    ("option", "variable", "script"),
+    [
+        ("--results-directory", "PINCH_RESULTS", "echo 1 > {results}/x"),
+        ("--mount-path", "PINCH_DATA", "{data}/program"),
+    ],
+)
+def test_own_name_with_a_space_is_refused_in_program_text(
+    cluster, version, tmp_path, option, variable, script
+):
+    run = ["run", version.label, option, "my files", "--"]
+    result = cluster.run_pinch(*run, "sh", "-c", script, cwd=tmp_path, check=False)
+    assert result.returncode == 2 and f'"${variable}"' in result.stderr
+    assert not (tmp_path / "my").exists()
+    cluster.run_pinch(*run, "cp", "{data}/input", "--target-directory={results}", cwd=tmp_path)
