@@ -86,6 +86,29 @@ def iterate_ancestor_pids(pid: int) -> Iterator[int]:
         yield pid
 
 
+def list_threads(pid: int) -> list[int]:
+    with suppress_system_errors:
+        return list(map(int, os.listdir(f"/proc/{pid}/task")))
+    return []
+
+
+def list_children(pid: int) -> list[int]:
+    if not os.path.exists("/proc/thread-self/children"):  # The kernel lacks CONFIG_PROC_CHILDREN.
+        pids = map(int, filter(str.isdigit, os.listdir("/proc")))
+        return [item for item in pids if read_process_status(item).parent_pid == pid]
+    files = (read_process_file(pid, f"task/{thread_id}/children") for thread_id in list_threads(pid))
+    return [int(word) for content in files for word in content.split()]
+
+
+def iterate_descendants(pid: int) -> Iterator[int]:
+    """Omit processes that have exited."""
+    pids = list_children(pid)
+    while pids:
+        if read_process_status(pid := pids.pop()).is_running:
+            yield pid
+        pids += list_children(pid)
+
+
 def read_status_numbers(thread_id: int, name: bytes) -> list[int]:
     """Return one line of /proc/TID/status, or no numbers if the thread has exited."""
     line = read_process_file(thread_id, "status").partition(b"\n%b:" % name)[2].partition(b"\n")[0]

@@ -1,13 +1,18 @@
 """Lists, inspects and kills the descendants of a subreaper."""
 
-import contextlib
 import os
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from pinch.common.errors import AdmissionError
-from pinch.common.system.procfs import read_process_file, read_process_status, read_thread_state
+from pinch.common.system.procfs import (
+    list_children,
+    list_threads,
+    read_process_file,
+    read_process_status,
+    read_thread_state,
+)
 from pinch.worker.ipc.messages import KilledProcess
 
 STOP_TIMEOUT_SECONDS = 1  # A process in an uninterruptible system call stops only after it.
@@ -21,29 +26,6 @@ def check_procfs() -> None:
             "/proc does not show this PID namespace, so the run could not find its processes: "
             "mount it, as `unshare --mount-proc` does"
         )
-
-
-def list_threads(pid: int) -> list[int]:
-    with contextlib.suppress(OSError):
-        return list(map(int, os.listdir(f"/proc/{pid}/task")))
-    return []
-
-
-def list_children(pid: int) -> list[int]:
-    if not os.path.exists("/proc/thread-self/children"):  # The kernel lacks CONFIG_PROC_CHILDREN.
-        pids = map(int, filter(str.isdigit, os.listdir("/proc")))
-        return [item for item in pids if read_process_status(item).parent_pid == pid]
-    files = (read_process_file(pid, f"task/{thread_id}/children") for thread_id in list_threads(pid))
-    return [int(word) for content in files for word in content.split()]
-
-
-def iterate_descendants(pid: int) -> Iterator[int]:
-    """Omit processes that have exited."""
-    pids = list_children(pid)
-    while pids:
-        if read_process_status(pid := pids.pop()).is_running:
-            yield pid
-        pids += list_children(pid)
 
 
 def get_process_name(pid: int) -> str:
