@@ -53,6 +53,16 @@ def normalize_path(path: str | bytes | os.PathLike[str]) -> bytes:
     return posixpath.normpath(b"/" + os.fsencode(path)).lstrip(b"/")
 
 
+def encode_key(text: str) -> bytes:
+    """Return the path that an S3 key or a URL names. Unlike a file name, it is UTF-8 in every locale."""
+    return text.encode(errors="surrogateescape")
+
+
+def decode_key(path: bytes) -> str:
+    """The inverse of `encode_key`."""
+    return path.decode(errors="surrogateescape")
+
+
 def parse_size(text: str) -> int:
     """Return the bytes in a size. kB, MB, ... are powers of 1000; KiB, MiB, ... and k, m, ... of 1024."""
     match = SIZE_PATTERN.fullmatch(text.strip())

@@ -8,6 +8,7 @@ from urllib.parse import quote
 from aiohttp.web import BaseRequest
 
 from pinch.model.manifest import File, Manifest, join_path
+from pinch.model.names import decode_key
 from pinch.worker.gateway.listing import iterate_children
 
 DECODING_USER_AGENTS = ("curl/", "Wget/", "rclone/")
@@ -29,7 +30,7 @@ def create_index(manifest: Manifest, directory: File, encodes_links: bool) -> by
     """Without `encodes_links`, each link is the name itself, or AmbiguousLinkError is raised."""
     lines = ["<!DOCTYPE html>\n"]
     for name, _ in iterate_children(manifest, directory):
-        link = quote(name) if encodes_links else os.fsdecode(name)
+        link = quote(name) if encodes_links else decode_key(name)
         if not (encodes_links or is_literal_link(link)):
             raise AmbiguousLinkError(
                 f"the gateway has refused to list {os.fsdecode(join_path(directory.path, name))!r} over "

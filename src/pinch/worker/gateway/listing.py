@@ -47,7 +47,8 @@ def iterate_children(manifest: Manifest, directory: File, start: bytes = b"") ->
 def iterate_keys(manifest: Manifest, prefix: bytes, after: bytes, is_recursive: bool) -> Iterator[Item]:
     """Yield the keys that start with `prefix` and follow `after`. With `is_recursive`, only those of files.
 
-    A symlink to a directory that the walk is in is not followed.
+    The directory of `prefix` is resolved as a read's path is, and the keys keep its spelling. A symlink to
+    a directory that the walk is in is not followed.
     """
     start = max(prefix, after)
 
@@ -67,7 +68,7 @@ def iterate_keys(manifest: Manifest, prefix: bytes, after: bytes, is_recursive: 
                 yield from walk_directory(file, key, ancestors | {file.ordinal})
 
     root_key = prefix[: prefix.rfind(b"/") + 1]
-    if {b"", b".", b".."}.isdisjoint(root_key.split(b"/")[:-1]) and (root := find_target(manifest, root_key)):
+    if root := find_target(manifest, root_key):
         yield from walk_directory(root, root_key, {root.ordinal})
 
 

@@ -1,13 +1,13 @@
 """The parameters and XML documents of S3's read operations."""
 
 import html
-import os
 import re
 import time
 from collections.abc import Mapping
 from http import HTTPStatus
 from urllib.parse import quote
 
+from pinch.model.names import decode_key, encode_key
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.gateway.conditions import create_validators
 from pinch.worker.gateway.listing import list_page
@@ -54,7 +54,7 @@ def format_elements(**values: object) -> str:
 
 
 def encode_document(root_element: str) -> bytes:
-    return os.fsencode(f'<?xml version="1.0" encoding="UTF-8"?>\n{root_element}')
+    return encode_key(f'<?xml version="1.0" encoding="UTF-8"?>\n{root_element}')
 
 
 def create_bucket_document(reader: VersionReader, bucket: str, query: Mapping[str, str]) -> bytes:
@@ -62,7 +62,7 @@ def create_bucket_document(reader: VersionReader, bucket: str, query: Mapping[st
     if "location" in query:
         return encode_document(f'<LocationConstraint xmlns="{NAMESPACE}"/>')
     prefix, delimiter, start_after, marker = (
-        os.fsencode(query.get(name, "")) for name in ("prefix", "delimiter", "start-after", "marker")
+        encode_key(query.get(name, "")) for name in ("prefix", "delimiter", "start-after", "marker")
     )
     token, max_keys = query.get("continuation-token"), query.get("max-keys", str(MAX_KEY_COUNT))
     if not (re.fullmatch("[0-9]{1,10}", max_keys) and re.fullmatch("([0-9a-f]{2})*", token or "")):
@@ -74,13 +74,13 @@ def create_bucket_document(reader: VersionReader, bucket: str, query: Mapping[st
     next_key = page[max_count - 1][0] if 0 < max_count < len(page) else None
     del page[max_count:]
 
-    def encode_key(key: bytes | None) -> str | None:
-        return None if key is None else quote(key) if "encoding-type" in query else os.fsdecode(key)
+    def format_key(key: bytes | None) -> str | None:
+        return None if key is None else quote(key) if "encoding-type" in query else decode_key(key)
 
     elements = format_elements(
         Name=bucket,
-        Prefix=encode_key(prefix),
-        Delimiter=encode_key(delimiter or None),
+        Prefix=format_key(prefix),
+        Delimiter=format_key(delimiter or None),
         MaxKeys=max_count,
         EncodingType=query.get("encoding-type"),
         IsTruncated="true" if next_key else "false",
@@ -88,18 +88,18 @@ def create_bucket_document(reader: VersionReader, bucket: str, query: Mapping[st
     if "list-type" in query:
         elements += format_elements(
             KeyCount=len(page),
-            StartAfter=encode_key(start_after or None),
+            StartAfter=format_key(start_after or None),
             ContinuationToken=token,
             NextContinuationToken=next_key.hex() if next_key else None,
         )
     else:
-        elements += format_elements(Marker=encode_key(marker), NextMarker=encode_key(next_key))
+        elements += format_elements(Marker=format_key(marker), NextMarker=format_key(next_key))
     for key, file in page:
         if file:
             etag, modified_at = create_validators(reader.manifest_digest, file)
             date = time.strftime("%Y-%m-%dT%H:%M:%S.000Z", time.gmtime(modified_at))
             fields = format_elements(
-                Key=encode_key(key),
+                Key=format_key(key),
                 LastModified=date,
                 ETag=etag,
                 Size=file.entry.size,
@@ -107,5 +107,5 @@ def create_bucket_document(reader: VersionReader, bucket: str, query: Mapping[st
             )
             elements += f"<Contents>{fields}</Contents>"
     for key in (key for key, file in page if not file):
-        elements += f"<CommonPrefixes>{format_elements(Prefix=encode_key(key))}</CommonPrefixes>"
+        elements += f"<CommonPrefixes>{format_elements(Prefix=format_key(key))}</CommonPrefixes>"
     return encode_document(f'<ListBucketResult xmlns="{NAMESPACE}">{elements}</ListBucketResult>')

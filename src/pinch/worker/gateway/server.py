@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import hmac
 import html
-import os
 import resource
 import socket
 import ssl
@@ -21,6 +20,7 @@ from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.system.allocator import retain_large_buffers
 from pinch.common.system.notices import print_notice
 from pinch.model.manifest import MAX_PATH_BYTES, File
+from pinch.model.names import decode_key, encode_key
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway import s3
 from pinch.worker.gateway.conditions import (
@@ -135,7 +135,7 @@ class Gateway:
         }
 
     def _is_secret(self, text: str) -> bool:
-        return hmac.compare_digest(os.fsencode(text), self._endpoint.secret.encode())
+        return hmac.compare_digest(encode_key(text), self._endpoint.secret.encode())
 
     async def _route_request(self, exchange: Exchange) -> None:
         request, endpoint = exchange.request, self._endpoint
@@ -146,7 +146,7 @@ class Gateway:
             )
         raw_path, _, query_text = request.raw_path.partition("?")
         query = dict(parse_qsl(query_text, keep_blank_values=True, errors="surrogateescape"))
-        root, _, path = os.fsdecode(unquote_to_bytes(os.fsencode(raw_path)))[1:].partition("/")
+        root, _, path = decode_key(unquote_to_bytes(encode_key(raw_path)))[1:].partition("/")
         if is_http := self._is_secret(root):
             root, _, path = path.partition("/")
         authorization = request.headers.get("Authorization", "")
@@ -164,7 +164,7 @@ class Gateway:
             s3.check_parameters(query, is_listing=not path)
             if not path:
                 return await self._send_bucket(exchange, query)
-        file = await exchange.query_manifest(partial(self._find_target, os.fsencode(path)))
+        file = await exchange.query_manifest(partial(self._find_target, encode_key(path)))
         if file is None or (file.is_directory and not is_http):
             raise RequestError(HTTPStatus.NOT_FOUND, "NoSuchKey", f"{endpoint.label} has no file {path!r}")
         if not file.is_directory:
