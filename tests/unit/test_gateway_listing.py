@@ -6,7 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from pinch.model.manifest import Entry, Manifest, build_manifest, decode_page
-from pinch.worker.gateway.listing import list_page
+from pinch.worker.gateway.listing import find_target, list_page
 
 # "-" and "." precede "/", and the others follow it.
 NAMES = st.text("a-.0", min_size=1, max_size=3).filter(lambda name: name not in (".", ".."))
@@ -35,6 +35,15 @@ def list_keys(manifest, prefix=b"", delimiter=b"", after=b"", page_size=1000):
     return keys
 
 
+def spell_keys(manifest, keys, prefix):
+    """Return the keys below the directory of `prefix`, as a read resolves it, in the spelling of `prefix`."""
+    spelling = prefix[: prefix.rfind(b"/") + 1]
+    if not (directory := find_target(manifest, spelling)):
+        return []
+    start = directory.path + b"/" * bool(directory.path)
+    return [spelling + key.removeprefix(start) for key in keys if key.startswith(start)]
+
+
 @given(st.sets(PATHS, min_size=1, max_size=30), st.data(), st.integers(1, 4))
 def test_pages_have_each_key_and_common_prefix_once_and_in_order(paths, data, page_size):
     manifest, keys = create_manifest(paths)
@@ -42,7 +51,7 @@ def test_pages_have_each_key_and_common_prefix_once_and_in_order(paths, data, pa
     for delimiter in (b"", b"/", b".", b"/a"):
         prefix, after = (data.draw(st.just(b"") | key_prefixes | KEY_PARTS) for _ in range(2))
         expected_keys = set()
-        for key in (key for key in keys if key.startswith(prefix)):
+        for key in (key for key in spell_keys(manifest, keys, prefix) if key.startswith(prefix)):
             index = key.find(delimiter, len(prefix)) if delimiter else -1
             expected_keys.add(key if index < 0 else key[: index + len(delimiter)])
         expected = sorted(key for key in expected_keys if key > after)
