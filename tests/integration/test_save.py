@@ -224,7 +224,9 @@ def test_another_dataset_gets_only_results(cluster, version, tmp_path):
     directory = run_successfully(cluster, version, tmp_path / "output", script)
     for path in (".", "sub-0", "*/*"):
         assert_refused(cluster, f"it is part of {version.label}, not a result", directory, name, path)
-    assert_refused(cluster, "symlink to 'sub-0/raw.bin'", directory, name, "sub-0", "--exclude=raw.bin")
+    assert_refused(
+        cluster, "input: it is a symlink to 'raw.bin'", directory, name, "sub-0", "--exclude=raw.bin"
+    )
     cluster.publish_files({"sub-0/result": b"2\n", "sub-0/raw.bin": b"2\n"}, name)
     arguments = [directory, name, "sub-0", "--exclude=raw.bin", "--exclude=input"]
     assert_refused(cluster, f"conflict at 'sub-0/result': {name}@1 has other content", *arguments)
@@ -339,6 +341,9 @@ def test_change_after_the_run_is_refused_by_name(
     arguments = [directory, name, *(["--into", "new"] if in_results else ["."]), "--replace"]
     assert_refused(cluster, f"output/{path}: it was {action} after the run had ended", *arguments)
     assert len(cluster.list_versions(name)) == 1
+    if path == "d/small":
+        assert_refused(cluster, "d/link: it is a symlink to 'small'", *arguments, "--exclude=./d/small")
+        arguments.append("--exclude=./d/link")
     cluster.run_pinch("save", *arguments, "--exclude", f"./{path}")
     files = cluster.read_files(name)
     assert files["new/" * in_results + "kept"] == b"1\n" and "new/" * in_results + path not in files

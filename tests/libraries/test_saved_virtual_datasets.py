@@ -1,12 +1,11 @@
 """A saved HDF5 virtual dataset has its sources in the new version, or the save is refused."""
 
+import re
 import subprocess
 import sys
 
 import h5py
 import pytest
-
-from pinch.tools.publisher import virtual_datasets
 
 # The arguments are the virtual dataset's file, its source, and a source file to create first, if any.
 CREATE_DATASET = """
@@ -55,7 +54,7 @@ def test_saved_virtual_dataset_finds_its_source(
     cluster.run_pinch(*run, CREATE_DATASET, *arguments.split())
     result = cluster.run_pinch("save", tmp_path / "report", name + suffix, *options, check=False)
     if saved_path is None:
-        assert result.returncode == 2 and "its virtual dataset has an absolute path" in result.stderr
+        assert result.returncode == 2 and "it has the HDF5 virtual source" in result.stderr
     else:
         assert result.returncode == 0, result.stderr
         command = [sys.executable, "-c", SUM_DATASET, f"{{data}}/{saved_path}"]
@@ -77,29 +76,7 @@ def test_result_outside_the_mount_with_a_source_in_another_dataset_is_refused(cl
     ]
     cluster.run_pinch(*run, CREATE_DATASET, "{results}/all.h5", f"{{data:{name}}}/sub/raw.h5")
     result = cluster.run_pinch("save", tmp_path / "results", f"{name}-derived", "--into", "all", check=False)
-    assert result.returncode == 2 and f"sub/raw.h5 in a mount of {name}" in result.stderr
-
-
-@pytest.mark.parametrize("libver", ["earliest", "latest"])
-@pytest.mark.parametrize(
-    ("parent", "suffix"),
-    [
-        ("pinch-7", "/mount/data"),
-        *(("pinch-mounts-7", suffix) for suffix in ["", "-0123abcd", "-namespace/17/data"]),
-    ],
-)
-def test_source_is_found_under_each_default_path(tmp_path, monkeypatch, libver, parent, suffix):
-    """Reads of 50 bytes split each mapping."""
-    monkeypatch.setattr(virtual_datasets, "READ_BYTES", 50)
-    layout, expected_sources = h5py.VirtualLayout((3, 3), "i8"), set()
-    for index in range(3):
-        path = f"/tmp/{parent}/a-v2-v10-0123456789ab{suffix}/sub-{index}/raw.h5"
-        layout[index] = h5py.VirtualSource(path, "acquisition/signal", (3,))
-        expected_sources.add(("a-v2", b"sub-%d/raw.h5" % index))
-    with h5py.File(tmp_path / "all.h5", "w", libver=libver, userblock_size=512) as file:
-        file.create_virtual_dataset("x", layout)
-    assert virtual_datasets.has_signature(bytes(tmp_path / "all.h5"))
-    assert set(virtual_datasets.iterate_mounted_sources(bytes(tmp_path / "all.h5"))) == expected_sources
+    assert result.returncode == 2 and re.search(f"/{name}-v1-.*/sub/raw.h5'", result.stderr)
 
 
 @pytest.mark.parametrize(
@@ -114,7 +91,7 @@ def test_published_output_directory_has_the_sources_of_its_virtual_datasets(
     options = ["--base", name] if has_base else ["--allow-removal"]
     result = cluster.run_pinch("publish", tmp_path / "output", name, *options, check=False)
     if is_refused:
-        assert result.returncode == 2 and "its virtual dataset has an absolute path" in result.stderr
+        assert result.returncode == 2 and "it has the HDF5 virtual source" in result.stderr
     else:
         assert result.returncode == 0, result.stderr
         command = [sys.executable, "-c", SUM_DATASET, f"{{data}}/{path}"]

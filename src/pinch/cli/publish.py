@@ -31,7 +31,6 @@ from pinch.tools.publisher.local_source import EmptySource, LocalSource
 from pinch.tools.publisher.options import PublishOptions
 from pinch.tools.publisher.output_deletions import DeletionChecker
 from pinch.tools.publisher.source import PublishSource
-from pinch.tools.publisher.virtual_datasets import check_published_output
 from pinch.worker.ipc.enclosing_run import pin_reference
 
 
@@ -186,6 +185,4 @@ def command(
     if derivation and isinstance(source, LocalSource):
         checker = DeletionChecker(source, parse_dataset_name(name), derivation)
         options = options._replace(check_base=checker.check_base)
-    if isinstance(source, LocalSource):
-        check_published_output(source, parse_dataset_name(name) if derivation else "", prefix)
     publish_and_print(source, name, options, as_json)

@@ -22,7 +22,8 @@ from pinch.model.protocol import Provenance
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.publisher.derivation import parse_version_path
 from pinch.tools.publisher.options import PublishOptions
-from pinch.tools.saving.preparation import OutsideChangesError, check_source, prepare_save
+from pinch.tools.saving.preparation import OutsideChangesError, prepare_save
+from pinch.tools.saving.references import scan_references
 from pinch.tools.saving.run_directory import describe_writer, open_run_directory
 from pinch.tools.saving.selection import escape_path
 from pinch.tools.saving.source import RecordedSource
@@ -132,9 +133,9 @@ def command(
                 f"{suggest(selector, paths=['PATH...'], into=None)}"
             )
         source = RecordedSource(directory, patterns, exclude, prefix)
-        check_source(source, name)
+        references = scan_references(source)
         try:
-            plan = call_cluster(partial(prepare_save, source, name, replaces, timeout))
+            plan = call_cluster(partial(prepare_save, source, references, name, replaces, timeout))
         except OutsideChangesError as error:
             problem = f"{error}: name or exclude each" if patterns else MISSING_PATH_PROBLEM
             choice = describe_choice(error, lambda more: suggest(selector, paths=[*paths, *more], into=None))

@@ -7,6 +7,7 @@ from typing import NamedTuple, Protocol, TypeVar
 from pinch.common.transport.client import MetadataClient
 from pinch.model.digest import CHUNK_BYTES, ChunkReference, count_chunks, create_chunk_reference
 from pinch.model.messages import Chunk, PublishRegistration
+from pinch.tools.publisher.references import may_name_own_path
 from pinch.tools.publisher.source import (
     Piece,
     PieceReader,
@@ -37,6 +38,7 @@ class BatchResult(NamedTuple):
     untracked_indexes: list[int]  # The pieces that can change without a change of ctime.
     new_digests: dict[int, bytes]  # By index, for the digest cache.
     read_bytes: int
+    suspect_indexes: list[int]  # The pieces whose files may refer to one of Pinch's own paths.
 
 
 async def create_batches(
@@ -94,20 +96,25 @@ async def _upload_batch(
         if piece.size and (not piece.content or known_chunks.get(index) in missing)
     ]
     chunks, new_digests, untracked_indexes = {}, {}, []
+    suspect_indexes = []
 
     def read_contents() -> list[tuple[bytes, Tracking]]:
         pieces = [batch[index] for index in indexes]
         results = list(read_pieces(pieces))
-        for piece, (data, _) in zip(pieces, results, strict=True):
+        for index, piece, (data, _) in zip(indexes, pieces, results, strict=True):
             refuse_placeholder(root, piece.file, data, has_path)
+            if may_name_own_path(piece, data):
+                suspect_indexes.append(index)
         return results
 
     for index, (data, tracking) in zip(indexes, await call_in_daemon_thread(read_contents), strict=True):
         piece, reference = batch[index], create_chunk_reference(data)
         if tracking == Tracking.NONE:
             untracked_indexes.append(index)
-        # Whether a .dvc file is a placeholder depends on other files, so each publish reads it.
-        elif tracking == Tracking.PERSISTENT and not piece.file.path.endswith(b".dvc"):
+        # Whether a .dvc file or a reference is refused depends on other files, so each publish reads it.
+        elif tracking == Tracking.PERSISTENT and not (
+            piece.file.path.endswith(b".dvc") or index in suspect_indexes
+        ):
             new_digests[index] = reference.digest
         refuse_credentials(root, piece.file, data)
         if piece.is_inline:
@@ -117,7 +124,7 @@ async def _upload_batch(
             contents[index] = reference.digest
     read_bytes = sum(batch[index].size for index in indexes)
     uploaded_bytes = await uploader.upload_chunks(chunks) if uploader else 0
-    return BatchResult(contents, uploaded_bytes, untracked_indexes, new_digests, read_bytes)
+    return BatchResult(contents, uploaded_bytes, untracked_indexes, new_digests, read_bytes, suspect_indexes)
 
 
 def create_batch_verifier(

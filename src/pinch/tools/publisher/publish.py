@@ -163,6 +163,8 @@ class _Pipeline:
                 damaged_paths = await draft.remove_damaged_paths(self._confirmer.hashed_since)
             initial_tree = self._open_tree(draft.initial_version) if draft.initial_version else None
             await transfer.upload_source(initial_tree)
+            if not self._options.create_writer:  # A save compares each reference with its run.
+                await transfer.check_references(self._client.dataset_name)
             await call_with_versions(self._upload_manifest)
             await transfer.verify_source()
             await call_with_versions(self._confirm_version)  # An audit would outlast the lease.

@@ -24,6 +24,7 @@ from pinch.tools.publisher.batches import (
 )
 from pinch.tools.publisher.digest_cache import DigestCache
 from pinch.tools.publisher.manifest_writer import ManifestWriter
+from pinch.tools.publisher.references import check_own_paths
 from pinch.tools.publisher.source import (
     Piece,
     PublishSource,
@@ -66,6 +67,7 @@ class SourceTransfer:
         self._timeout_seconds = timeout_seconds
         self._report_progress = report_progress
         self._previous_tree: VersionTree | None = None
+        self._suspect_paths: dict[bytes, None] = {}  # An ordered set.
 
     async def upload_source(self, previous_tree: VersionTree | None, defers_chunks: bool = False) -> None:
         """Add every piece to the manifest, and store its chunk unless defers_chunks."""
@@ -115,6 +117,7 @@ class SourceTransfer:
                 self._untracked_pieces.add_piece(
                     msgspec.structs.replace(batch[index], content=result.contents[index])
                 )
+            self._suspect_paths |= {batch[index].file.path: None for index in result.suspect_indexes}
             self._cache.add_digests((batch[index], digest) for index, digest in result.new_digests.items())
             self.uploaded_bytes += result.uploaded_bytes
             self.read_bytes += result.read_bytes
@@ -130,6 +133,20 @@ class SourceTransfer:
             self._timeout_seconds,
         )
         await self._pool.run_batches(create_handler, batches, record_result)
+
+    async def check_references(self, dataset_name: str) -> None:
+        """Call it after `upload_source`."""
+        files, manifest = self._files, self._manifest
+
+        def has_file(path: bytes) -> bool:
+            return files.has_file(path) or manifest.is_inherited(manifest.get_version_path(path))
+
+        suspects = map(files.get_file, self._suspect_paths)
+        await call_in_daemon_thread(
+            partial(
+                check_own_paths, self._source, suspects, dataset_name, manifest.get_version_path, has_file
+            )
+        )
 
     async def verify_source(self) -> None:
         await call_in_daemon_thread(self._source.prepare_verification)

@@ -12,6 +12,7 @@ from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.stored_files import FileFingerprint, iterate_subtrees, load_states
 from pinch.tools.saving.array_encodings import check_array_encodings, read_stored_file
 from pinch.tools.saving.comparison import find_conflicts
+from pinch.tools.saving.references import ResolvedReference, check_references
 from pinch.tools.saving.run_view import RunView
 from pinch.tools.saving.source import RecordedSource
 from pinch.worker.outputs.record import RunSummary
@@ -39,6 +40,7 @@ class SavePlan(NamedTuple):
     view: RunView
     has_origin: bool  # Whether the dataset has the run's version. Otherwise the origin is an empty tree.
     replaces: bool
+    references: list[ResolvedReference]
 
     async def compute_edits(self, latest: VersionTree | None, find_tree: TreeFinder) -> SaveEdits:
         """Return what makes the selection of `latest` equal to the view. Raises UsageError for a conflict."""
@@ -48,6 +50,7 @@ class SavePlan(NamedTuple):
             raise create_missing_origin_error(run)
         files = {path: state for path, state in self.view.files.items() if selection.is_selected(path)}
         if latest is None:
+            await check_references(self.source, self.references, files, None, set(), None)
             return SaveEdits(files, set(), None)
         paths = {
             path async for path in self._iterate_later_paths(origin, latest) if selection.is_selected(path)
@@ -67,6 +70,7 @@ class SavePlan(NamedTuple):
             written_paths = [path for path, state in files.items() if state] + list(restored_paths)
             read_file = partial(self._read_result_file, origin)
             await check_array_encodings(written_paths, origin, latest, selection.is_selected, read_file)
+        await check_references(self.source, self.references, files, latest, restored_paths, origin)
         return SaveEdits(files, restored_paths, origin)
 
     async def _iterate_later_paths(

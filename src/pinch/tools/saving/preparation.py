@@ -2,19 +2,17 @@
 
 import contextlib
 import os
-import stat
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.model.protocol import Version
-from pinch.model.symlinks import resolve_path
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.stored_files import find_entries, iterate_subtrees
-from pinch.tools.publisher.virtual_datasets import check_virtual_datasets
 from pinch.tools.saving.plan import SavePlan, create_missing_origin_error
+from pinch.tools.saving.references import RunResolver, StoredReferences
 from pinch.tools.saving.replacement import list_parents
 from pinch.tools.saving.run_view import (
     RunView,
@@ -58,7 +56,12 @@ async def _open_history(
 
 
 async def prepare_save(
-    source: RecordedSource, name: str, replaces: bool, timeout_seconds: float, metadata: MetadataClient
+    source: RecordedSource,
+    references: StoredReferences,
+    name: str,
+    replaces: bool,
+    timeout_seconds: float,
+    metadata: MetadataClient,
 ) -> SavePlan:
     """Raises OutsideChangesError or another PinchError if the results cannot be saved in `name`."""
     directory, selection = source.directory, source.selection
@@ -66,6 +69,7 @@ async def prepare_save(
     async with contextlib.AsyncExitStack() as stack:
         history = await stack.enter_async_context(_open_history(metadata, name, timeout_seconds))
         origin = history.find_tree(directory.run.manifest_digest) if name == run_name else None
+        run_tree = origin
         if directory.state is None:
             view = await compute_results_view(origin, directory.files, source.prefix)
         else:
@@ -84,21 +88,11 @@ async def prepare_save(
                 raise OutsideChangesError(list_roots(roots), list_roots(roots - new_parents))
             if origin is None:
                 await _refuse_inherited_paths(source, view, run_tree, name)
-        plan = SavePlan(source, view, origin is not None, replaces)
+        resolver = RunResolver(source, view, run_tree)
+        resolved = await resolver.resolve_references(references, metadata, timeout_seconds)
+        plan = SavePlan(source, view, origin is not None, replaces, resolved)
         await plan.compute_edits(history.trees[-1] if history.trees else None, history.find_tree)
     return plan
-
-
-def check_source(source: RecordedSource, name: str) -> None:
-    """Compare the directory with its record, as far as that needs no hash, and check its virtual datasets."""
-    paths = [file.path for file in source.scan_files() if stat.S_ISREG(file.mode)]
-    directory = source.directory
-    run_name, root_in_mount = directory.run.version.partition("@")[0], b"" if directory.state else None
-
-    def is_kept(path: bytes) -> bool:
-        return directory.state is not None or not source.selection.is_selected(path)
-
-    check_virtual_datasets(source.root, paths, root_in_mount, run_name, name, source.prefix, is_kept)
 
 
 async def _refuse_inherited_paths(
@@ -111,12 +105,3 @@ async def _refuse_inherited_paths(
                 f"cannot save {os.fsdecode(path)!r} in {name}: it is part of {origin.version.label}, not a "
                 "result, and datasets share no chunks. Name only the results as PATH, or exclude it"
             )
-    saved = {path: state for path, state in view.files.items() if state and selection.is_selected(path)}
-    links = {path: os.readlink(source.root + b"/" + path) for path in saved if stat.S_ISLNK(saved[path].mode)}
-    for path in links:
-        with contextlib.suppress(OSError):  # A cyclic symlink is the same in any dataset.
-            if (target := resolve_path(path, links.get)) and target not in saved:
-                raise UsageError(
-                    f"cannot save {os.fsdecode(path)!r} in {name}: it is a symlink to "
-                    f"{os.fsdecode(target)!r}, which is not saved. Have the run copy that, or exclude it"
-                )

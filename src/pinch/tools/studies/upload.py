@@ -25,7 +25,7 @@ from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
 from pinch.tools.publisher.transfer import SourceTransfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.saving.plan import SavePlan
-from pinch.tools.saving.preparation import check_source
+from pinch.tools.saving.references import RunResolver, scan_references
 from pinch.tools.saving.run_directory import RunDirectory, describe_writer, open_run_directory
 from pinch.tools.saving.run_view import compute_results_view
 from pinch.tools.saving.selection import escape_path
@@ -47,7 +47,7 @@ def _open_results(end: RunEnd) -> Iterator[RunDirectory]:
     with open_run_directory(decode_report_path(end.results_directory), True, False) as directory:
         if directory.state or directory.run.run_id != end.run.run_id:
             raise UsageError(f"another run has written to {directory.path}")
-        yield directory._replace(run=end.run)
+        yield directory._replace(run=replace(end.run, locations=directory.run.locations))
 
 
 def upload_results(
@@ -65,7 +65,7 @@ def upload_results(
     prefix = task.task_name.encode()
     with _open_results(end) as directory, open_spool() as database:
         source = RecordedSource(directory, [escape_path(prefix)], (), prefix)
-        check_source(source, task.study_name)
+        references = scan_references(source)
         files = SourceFileTable(database, source.scan_files())
         writer = replace(
             describe_writer(directory, attempt.user),
@@ -84,8 +84,12 @@ def upload_results(
             async def prepare_upload() -> PublishRegistration:
                 return decode_message(await send_request(f"{task.study_path}/uploads"), PublishRegistration)
 
-            plan = SavePlan(source, await compute_results_view(None, directory.files, prefix), False, False)
+            view = await compute_results_view(None, directory.files, prefix)
+            resolver = RunResolver(source, view, None)
+            resolved = await resolver.resolve_references(references, metadata, task.timeout_seconds)
+            plan = SavePlan(source, view, False, False, resolved)
             manifest = SaveWriter(plan, writer, database, extra_items)
+            await manifest.select_edits(None, lambda manifest_digest: None)
             # The connection for the last request is opened meanwhile.
             connecting = asyncio.create_task(capture_error(metadata.send_request("GET", "/v1/clock")))
             registration = (
@@ -110,7 +114,6 @@ def upload_results(
                 None, is_small
             )  # `manifest` compares each file with the run's record.
             chunks = {chunk for bucket in manifest.chunks.values() for chunk in bucket} if is_small else set()
-            await manifest.select_edits(None, lambda manifest_digest: None)
             summary = await manifest.derive_manifest(None)
             pages = (ChunkReference(digest, len(data)) for digest, data in manifest.pages.iterate_items())
             await gather_all([transfer.upload_pages(pages), transfer.upload_missing_chunks(chunks)])

@@ -27,6 +27,14 @@ MAX_HASH_THREAD_COUNT = 4  # Each holds one chunk.
 HASH_BATCH_SIZE = 256  # A count of chunks, which limits the memory of pending futures.
 
 
+class RunLocations(msgspec.Struct, frozen=True):
+    """Absolute and percent-encoded paths, by which a run's files may refer to others. Empty if unknown."""
+
+    results_path: str = ""
+    working_directory: str = ""
+    mount_paths: list[str] = []  # With --mount-path: that of {data}, and then those of --with.
+
+
 class RunSummary(msgspec.Struct):
     run_id: str
     exit_status: int
@@ -36,6 +44,7 @@ class RunSummary(msgspec.Struct):
     command: list[str]
     ended_at: float = 0  # Unix time, if it is known.
     is_adopted: bool = False  # The files are as `pinch output adopt` has found them.
+    locations: RunLocations = RunLocations()
 
 
 class RecordedFile(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -6,11 +6,18 @@ import os
 import re
 import time
 from collections.abc import Sequence
+from urllib.parse import quote_from_bytes
 
 from pinch.common.errors import UsageError
 from pinch.common.system.notices import print_notice
 from pinch.worker.ipc.messages import Report
-from pinch.worker.outputs.record import OUTPUT_RECORD_NAME, RESULTS_RECORD_NAME, RunSummary, write_record
+from pinch.worker.outputs.record import (
+    OUTPUT_RECORD_NAME,
+    RESULTS_RECORD_NAME,
+    RunLocations,
+    RunSummary,
+    write_record,
+)
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, create_unique_suffix
 from pinch.worker.reports.history import get_history_directory
 
@@ -29,7 +36,9 @@ def _escape_text(text: str) -> str:
 
 
 class ResultsDirectory:
-    def __init__(self, path: str | None, run_id: str, command: Sequence[str] = ()) -> None:
+    def __init__(
+        self, path: str | None, run_id: str, command: Sequence[str] = (), mount_paths: Sequence[str] = ()
+    ) -> None:
         """Raise UsageError unless `path` is empty or absent, and no other run has it.
 
         The default is not in the working directory, which may be read-only, a mount, or the analysis's input.
@@ -55,6 +64,10 @@ class ResultsDirectory:
                     f"cannot use the results directory {path}: {problem}. "
                     "Give each run an empty or absent --results-directory of its own"
                 ) from None
+        paths = [self.path, working_directory := os.readlink("/proc/self/cwd")]
+        paths += (os.path.join(working_directory, item) for item in mount_paths)
+        quoted_paths = [quote_from_bytes(os.fsencode(item)) for item in paths]
+        self._locations = RunLocations(quoted_paths[0], quoted_paths[1], quoted_paths[2:])
 
     def _acquire_directory(self) -> None:
         os.makedirs(self.path, exist_ok=True)
@@ -109,6 +122,7 @@ class ResultsDirectory:
             run = RunSummary(
                 self._run_id, report.exit_status, version, digest, inputs, list(command), time.time()
             )
+            run.locations = self._locations
             try:
                 os.makedirs(directory, exist_ok=True)  # The analysis may have removed it.
                 write_record(directory, record_name, run)

@@ -90,7 +90,8 @@ class Launcher:
         announcement = agent.receive_announcement()
         self._versions = self._open_versions(announcement.version)
         self._inputs = self._collect_inputs()
-        self._results = ResultsDirectory(plan.options.results_directory, run_id, plan.options.command)
+        options, mount_paths = plan.options, [mount.mount_path for mount in plan.mounts if mount.mount_path]
+        self._results = ResultsDirectory(options.results_directory, run_id, options.command, mount_paths)
         stack.callback(self._results.close)
         self._mounts.serve_versions(self._versions, self._inputs)
         if self._gateway:
