@@ -205,6 +205,20 @@ def test_silent_task_becomes_lost_and_can_still_succeed(create_cluster, tmp_path
     study.commit_results("--expect", 1)
 
 
+def test_refused_run_supersedes_no_lost_attempt(create_cluster, tmp_path):
+    study = create_study(create_cluster(task_timeout_seconds=2), tmp_path)
+    options = ["--results-directory", tmp_path / "results"]
+    process = study.start_task("task", "put 1 out", *options)
+    (attempt_process := find_attempt_process(process)).suspend()
+    try:
+        wait_until(lambda: study.list_tasks("--failed") == ["task"])
+        assert "another run" in study.run_task("task", "true", *options, status=2).stderr
+    finally:
+        attempt_process.resume()
+    study.finish_task(process)
+    study.commit_results("--expect", 1)
+
+
 def test_task_fails_with_69_unless_its_results_are_on_two_nodes(create_cluster, tmp_path):
     cluster = create_cluster(2)
     study = create_study(cluster, tmp_path)

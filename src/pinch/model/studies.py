@@ -87,7 +87,7 @@ class Study(msgspec.Struct, frozen=True):
 class AttemptRequest(msgspec.Struct, frozen=True):
     task_name: str
     machine: Annotated[str, msgspec.Meta(max_length=64)]
-    refusal: Outcome | None = None  # The run could not start, so it supersedes no running attempt.
+    refusal: Outcome | None = None  # The run could not start, so it supersedes no unfinished attempt.
 
 
 class Attempt(msgspec.Struct, frozen=True):

@@ -64,8 +64,8 @@ class StudyRegistry:
             puts: dict[str, bytes] = {}
             if stored := await self._store.get(key):
                 earlier = decode_record(stored, TaskRecord)
-                if request.refusal and self._get_state(earlier) == "running":
-                    raise UsageError(f"the task {task_name!r} of {name} has a running attempt")
+                if request.refusal and earlier.outcome is None:
+                    raise UsageError(f"the task {task_name!r} of {name} has an unfinished attempt")
                 number, result = earlier.attempt_number + 1, earlier.result
                 expected_revisions = {key: stored.revision}
             else:

@@ -67,6 +67,10 @@ class Draft(abc.ABC):
         """Return the version whose chunks the draft inherits."""
         return None
 
+    def get_manifest_source(self, versions: list[Version], base: Version | None) -> Version | None:
+        """Return the version from which `build_manifest` takes any items."""
+        return base
+
     @abc.abstractmethod
     async def build_manifest(self, versions: list[Version], base: Version | None) -> ManifestSummary: ...
 
@@ -151,15 +155,21 @@ class CompleteDraft(Draft):
             attempt = CommitAttempt(version.root.chunk.digest, version.number, 0)
             self._input.cache.set_attempts(self._mount_key, [attempt])
 
+    def get_manifest_source(self, versions: list[Version], base: Version | None) -> Version | None:
+        return versions[-1] if versions else None
+
     async def _inherit_provenance(self, versions: list[Version], root: PageReference) -> PageReference:
-        """Provenance comes from the last version before the registration, so a rerun has the same root."""
-        if not (earlier := self._attempts.list_earlier_versions(versions)):
+        """Provenance comes from the latest version. A rerun takes the root that it may have committed."""
+        if not versions:
             return root
-        old_tree, new_tree = self._open_trees(earlier[-1], root)
+        old_tree, new_tree = self._open_trees(versions[-1], root)
         try:
+            for version in self._attempts.list_possible_results(versions):
+                if not await anext(iterate_changes(*self._open_trees(version, root), b""), None):
+                    return version.root
             items = await select_inherited_items(old_tree, new_tree)
         except ChunkUnavailableError as error:
-            self._require_removal_option(error, earlier[-1])
+            self._require_removal_option(error, versions[-1])
             return root
         return await self.manifest.extend_manifest(new_tree, items) if items else root
 

@@ -2,6 +2,9 @@
 
 An attribution has the state that the run gave its file, so it no longer applies once anything else has
 changed that file. So a derived version keeps these items unread. A whole tree gets `select_inherited_items`.
+
+Only a study's commit removes the record of a task's result. Another command that replaces or removes one of
+its attributions keeps the state in a displaced item, so any version's files can be compared with the result.
 """
 
 import os
@@ -14,7 +17,7 @@ import msgspec
 from blake3 import blake3
 
 from pinch.common.errors import FormatError, NotFoundError, UsageError
-from pinch.model.manifest import Entry
+from pinch.model.manifest import MAX_PATH_BYTES, Entry
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import KeyRanges, VersionTree
 from pinch.tools.publisher.manifest_merge import Edit
@@ -22,6 +25,7 @@ from pinch.tools.publisher.stored_files import FileFingerprint, iterate_subtrees
 
 DEPENDENCIES_PREFIX = b"ud"  # Followed by a writer's ID.
 ATTRIBUTION_PREFIX = b"uf"  # Followed by a path.
+DISPLACED_PREFIX = b"ur"  # Followed by a writer's ID and a path.
 WRITER_PREFIX = b"uw"  # Followed by its ID.
 WRITER_ID_BYTES = 16
 
@@ -40,7 +44,7 @@ class WriterRun(msgspec.Struct, frozen=True, omit_defaults=True):
     is_adopted: bool = False  # The user has accepted the files, which may have been changed after the run.
     task_name: str = ""
     attempt_number: int = 0
-    attempt_id: str = ""  # Empty once a publish of a whole tree has changed a part of the result.
+    attempt_id: str = ""  # Release 0.3.0 has emptied it if a publish changed a part of the result.
 
     def compute_id(self) -> bytes:
         return blake3(msgspec.msgpack.encode(self)).digest(WRITER_ID_BYTES)
@@ -77,23 +81,38 @@ async def copy_items(tree: VersionTree, paths: Iterable[bytes]) -> list[Edit]:
     return [*((key, items.get(key)) for key in keys), *writers.items()]
 
 
+async def displace_attributions(tree: VersionTree | None, paths: Iterable[bytes]) -> list[Edit]:
+    """Return the items that keep tasks' results recorded once `paths` have lost their attributions."""
+    bounds = _list_key_bounds(ATTRIBUTION_PREFIX, paths)
+    attributions = await _load_items(tree, ATTRIBUTION_PREFIX, bounds, Attribution)
+    writers = await load_writers(tree, (item.writer_id for item in attributions.values()))
+    return [
+        create_item(DISPLACED_PREFIX + item.writer_id + path, item.state)
+        for path, item in attributions.items()
+        if item.writer_id in writers and writers[item.writer_id].task_name
+    ]
+
+
 async def select_inherited_items(old_tree: VersionTree, new_tree: VersionTree) -> list[Edit]:
-    """Return, in key order, the provenance of the files of old_tree that new_tree has unchanged."""
-    if not (attributions := await load_attributions(old_tree, [b""])):
+    """Return, in key order, the provenance of new_tree's unchanged files, and tasks' recorded results."""
+    if not (writers := await load_writers(old_tree)):
         return []
-    changed_writer_ids = set()
+    attributions, changed_paths = await load_attributions(old_tree, [b""]), []
     async for kind, path, old, new in iterate_changes(old_tree, new_tree, b""):
         is_only_touched = kind == "metadata" and old and new and old.mode == new.mode
-        if not is_only_touched and (attribution := attributions.pop(path, None)):
-            changed_writer_ids.add(attribution.writer_id)
-    writers = await load_writers(old_tree, (item.writer_id for item in attributions.values()))
-    for writer_id in changed_writer_ids.intersection(writers):  # new_tree lacks that attempt's result.
-        writers[writer_id] = msgspec.structs.replace(writers[writer_id], attempt_id="")
+        if not is_only_touched and path in attributions:
+            del attributions[path]
+            changed_paths.append(path)
+    used_ids = {item.writer_id for item in attributions.values()}
+    writers = {key: item for key, item in writers.items() if item.task_name or key in used_ids}
     dependencies = await load_dependencies(old_tree, writers)
+    displaced = await load_displaced_states(old_tree, writers)
     items = [create_item(ATTRIBUTION_PREFIX + path, item) for path, item in attributions.items()]
     items += (create_item(WRITER_PREFIX + key, item) for key, item in writers.items())
     items += (create_item(DEPENDENCIES_PREFIX + key, item) for key, item in dependencies.items())
-    return sorted(items, key=itemgetter(0))
+    items += (create_item(DISPLACED_PREFIX + key, item) for key, item in displaced.items())
+    items += await displace_attributions(old_tree, changed_paths)
+    return sorted(dict(items).items(), key=itemgetter(0))
 
 
 def decode_item(key: bytes, item: Entry, item_type: type[T]) -> T:
@@ -124,6 +143,15 @@ async def load_dependencies(tree: VersionTree | None, writer_ids: Iterable[bytes
     """Return each writer's encoded dependencies, unless they are unknown."""
     bounds = _list_key_bounds(DEPENDENCIES_PREFIX, writer_ids)
     return await _load_items(tree, DEPENDENCIES_PREFIX, bounds, bytes)
+
+
+async def load_displaced_states(
+    tree: VersionTree | None, writer_ids: Iterable[bytes]
+) -> dict[bytes, FileFingerprint]:
+    """Return them by a writer's ID followed by a path."""
+    prefixes = (DISPLACED_PREFIX + writer_id for writer_id in set(writer_ids))
+    bounds = [(prefix, prefix + b"\xff" * (MAX_PATH_BYTES + 1)) for prefix in prefixes]
+    return await _load_items(tree, DISPLACED_PREFIX, bounds, FileFingerprint)
 
 
 async def find_writer(tree: VersionTree, path: bytes) -> WriterRun:

@@ -150,6 +150,7 @@ class _Pipeline:
         self._fetcher: ChunkFetcher | None = None
         self._summary: ManifestSummary | None = None  # Describes the last uploaded manifest.
         self._base: Version | None = None  # The version that _summary is derived from.
+        self._source: Version | None = None  # The same, or the version that has given it its provenance.
         self._previous_version: Version | None = None
         self._changes: ChangeSummary | None = None  # Since _previous_version.
         self._may_be_committed = False
@@ -203,7 +204,8 @@ class _Pipeline:
     async def _upload_manifest(self, versions: list[Version]) -> ManifestSummary:
         """Build and upload the manifest, unless that is done for the same base."""
         base = await self._draft.select_base(versions)
-        if self._summary and base == self._base:
+        source = self._draft.get_manifest_source(versions, base)
+        if self._summary and source == self._source:
             return self._summary
         if base and self._base and base.number < self._base.number:
             self._confirmer.invalidate_inherited_chunks()
@@ -214,7 +216,7 @@ class _Pipeline:
         await self._transfer.upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
         await self._transfer.upload_pages(self._manifest.pending_chunks)
         self._manifest.pending_chunks.clear()
-        self._base, self._summary = base, summary
+        self._base, self._source, self._summary = base, source, summary
         return summary
 
     async def _confirm_version(self, versions: list[Version]) -> tuple[ManifestSummary, int | None]:

@@ -85,6 +85,18 @@ class AttemptLog:
         """Return the versions that no interrupted attempt can have committed."""
         return [version for version in versions if version.number < self.first_number]
 
+    def list_possible_results(self, versions: list[Version]) -> list[Version]:
+        """Return the versions that an interrupted attempt may have committed."""
+        return [
+            version
+            for version in versions
+            if version in self.unattributed_versions
+            or any(
+                item.root_digest == version.root.chunk.digest and item.number <= version.number
+                for item in self.attempts
+            )
+        ]
+
     def get_first_number(self, latest: Version, root_digest: bytes) -> int:
         """Return the lowest number of a version with root_digest that can be this publish's result.
 

@@ -13,7 +13,7 @@ from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.derivation import DerivedManifestWriter
 from pinch.tools.publisher.manifest_merge import Edit
 from pinch.tools.publisher.manifest_writer import ManifestSummary
-from pinch.tools.publisher.provenance import WriterRun, copy_items, create_items
+from pinch.tools.publisher.provenance import WriterRun, copy_items, create_items, displace_attributions
 from pinch.tools.publisher.source import Piece
 from pinch.tools.publisher.stored_files import iterate_stored_files, load_states
 from pinch.tools.saving.plan import SaveEdits, SavePlan, TreeFinder
@@ -76,6 +76,7 @@ class SaveWriter(DerivedManifestWriter):
             if self._writer.task_name or not (state and stat.S_ISDIR(state.mode))
         }
         other_items = [*create_items(self._writer, states_by_path), *self._extra_items]
+        other_items += await displace_attributions(base, [*states_by_path, *restored_paths])
         other_items += await copy_items(origin, restored_paths) if origin else []
         async for path, file in iterate_stored_files(origin, restored_paths):
             edits[path] = file.entry

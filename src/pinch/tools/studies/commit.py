@@ -4,7 +4,6 @@ import os
 import sqlite3
 import stat
 import time
-from collections.abc import Iterable
 from functools import partial
 from operator import itemgetter
 from typing import NamedTuple
@@ -25,10 +24,12 @@ from pinch.tools.publisher.manifest_writer import ManifestSummary
 from pinch.tools.publisher.provenance import (
     ATTRIBUTION_PREFIX,
     DEPENDENCIES_PREFIX,
+    DISPLACED_PREFIX,
     WRITER_PREFIX,
     WriterRun,
     decode_item,
     load_attributions,
+    load_displaced_states,
     load_writers,
 )
 from pinch.tools.publisher.stored_files import FileFingerprint, StoredFile, iterate_subtrees, load_states
@@ -36,12 +37,11 @@ from pinch.tools.publisher.uploader import Uploader
 from pinch.tools.saving.comparison import find_conflicts
 from pinch.tools.saving.plan import TreeFinder
 from pinch.tools.saving.replacement import complete_edits, write_manifest
+from pinch.tools.studies.committed_results import compare_committed_results, load_origin
 from pinch.tools.studies.dependencies import ABSENT_RESULT_REASON, TaskInputs, find_stale_tasks
 from pinch.tools.studies.results import (
     diagnose_missing_chunk,
     fetch_study,
-    list_absent_results,
-    load_task_inputs,
     open_pending_results,
     visit_pending_results,
 )
@@ -147,12 +147,11 @@ class StudyWriter(DerivedManifestWriter):
     async def select_edits(self, base: VersionTree | None, find_tree: TreeFinder) -> None:
         plan = self._plan
         roots = [name.encode() for name in plan.task_names]
-        writers, attributions = await load_writers(base), await load_attributions(base, roots)
-        kept_inputs = await load_task_inputs(base, plan.task_names)
-        self._check_tasks(writers.values(), [item.writer.task_name for item in kept_inputs])
+        kept_inputs, absent_names = await compare_committed_results(plan.study, base, plan.task_names)
+        self._check_tasks(absent_names, [item.writer.task_name for item in kept_inputs])
         await self._check_inputs([*kept_inputs, *plan.inputs])
-        replaced_ids = {key for key, writer in writers.items() if writer.task_name in plan.task_names}
-        origin = {path: item.state for path, item in attributions.items() if item.writer_id in replaced_ids}
+        writers = await load_writers(base)
+        replaced_writers = {key: item for key, item in writers.items() if item.task_name in plan.task_names}
         latest = await load_states(base, [path async for path in iterate_subtrees(base, roots)])
         self._edits = dict.fromkeys(latest) | {path: file.entry for path, file in plan.files.items()}
         result: dict[bytes, FileFingerprint] = {
@@ -162,21 +161,28 @@ class StudyWriter(DerivedManifestWriter):
             if root in latest and stat.S_ISDIR(latest[root].mode):
                 result[root] = latest[root]
                 self._edits[root] = replace(plan.files[root].entry, mode=latest[root].mode)
+        origin = await load_origin(base, replaced_writers)
         if base and (paths := find_conflicts(origin, result, latest)) and not self._options.replaces:
             raise UsageError(
                 f"conflict at {format_list([repr(os.fsdecode(path)) for path in paths])}: "
                 f"{base.version.label} has a change there that no task has made. --replace discards it"
             )
-        # A removed task must not reappear because a new one has its directory as a parent.
+        # A removed task above or below a new one must not reappear.
         parents = {parent for name in plan.task_names for parent in list_ancestor_names(name)}
-        replaced_ids |= {key for key, writer in writers.items() if writer.task_name in parents}
-        removed_keys = [ATTRIBUTION_PREFIX + path for path in attributions]
+        replaced_ids = replaced_writers.keys() | {
+            key
+            for key, writer in writers.items()
+            if writer.task_name in parents
+            or plan.task_names.intersection(list_ancestor_names(writer.task_name))
+        }
+        removed_keys = [ATTRIBUTION_PREFIX + path for path in await load_attributions(base, roots)]
+        removed_keys += (DISPLACED_PREFIX + key for key in await load_displaced_states(base, replaced_ids))
         removed_keys += (
             prefix + key for key in replaced_ids for prefix in (WRITER_PREFIX, DEPENDENCIES_PREFIX)
         )
         self._items = sorted((dict.fromkeys(removed_keys) | plan.items).items(), key=itemgetter(0))
 
-    def _check_tasks(self, writers: Iterable[WriterRun], kept_names: list[str]) -> None:
+    def _check_tasks(self, absent_names: list[str], kept_names: list[str]) -> None:
         """Refuse nesting, and a base that lacks committed results. Set `notices`."""
         study, new_names = self._plan.study, self._plan.task_names
         all_names = {*new_names, *kept_names}
@@ -186,7 +192,7 @@ class StudyWriter(DerivedManifestWriter):
                     f"the directories of the tasks {ancestor!r} and {name!r} would nest: discard the new "
                     f"one, or remove the old one with `pinch publish --base {study.name} --remove`"
                 )
-        self.notices, absent_names = [], list_absent_results(study, writers)
+        self.notices = []
         for task in study.tasks:
             reasons = [f"it is {task.state}".replace("is failed", "has failed")] * (task.state != "succeeded")
             if task.name in absent_names:
@@ -197,7 +203,7 @@ class StudyWriter(DerivedManifestWriter):
         if absent_names and not self._options.is_partial:
             raise UsageError(
                 f"the latest version of {study.name} lacks the committed results of "
-                f"{format_list(absent_names)}, since a version was deleted or replaced: "
+                f"{format_list(absent_names)}, since their files were changed or a version was deleted: "
                 "run those tasks again, discard them, or pass --partial"
             )
 

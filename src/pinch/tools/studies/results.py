@@ -1,8 +1,7 @@
 """Reads a study's tasks, the manifests of their pending results, and the results in a version."""
 
 import contextlib
-import stat
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 
 from pinch.common.errors import ChunkUnavailableError, NotFoundError, PinchError, UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
@@ -12,8 +11,8 @@ from pinch.model.studies import Study
 from pinch.tools.cluster.administration import fetch_versions
 from pinch.tools.datasets.fetcher import ChunkFetcher, ReaderRegistration
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.publisher.provenance import WriterRun, load_dependencies, load_writers
-from pinch.tools.publisher.stored_files import find_entries
+from pinch.tools.publisher.provenance import load_writers
+from pinch.tools.studies.committed_results import compare_committed_results, load_task_inputs
 from pinch.tools.studies.dependencies import TaskInputs
 
 RESULT_CONCURRENCY = 64
@@ -84,44 +83,19 @@ async def visit_pending_results(
     await run_for_each(visit_task, list(trees), RESULT_CONCURRENCY)
 
 
-def list_absent_results(study: Study, writers: Iterable[WriterRun]) -> list[str]:
-    """Return the tasks whose latest result was committed, and is not that of one of `writers`."""
-    attempt_ids = {writer.attempt_id for writer in writers}
-    return [
-        task.name
-        for task in study.tasks
-        if (result := task.record.result)
-        and result.batch <= study.state.committed_batch
-        and result.attempt_id not in attempt_ids
-    ]
-
-
-async def load_task_inputs(tree: VersionTree | None, excluded_names: Iterable[str] = ()) -> list[TaskInputs]:
-    """Return the tasks whose directories `tree` still has."""
-    names = {"", *excluded_names}
-    writers = {key: item for key, item in (await load_writers(tree)).items() if item.task_name not in names}
-    entries = await find_entries(tree, (writer.task_name.encode() for writer in writers.values()))
-    directories = {path for path, entry in entries.items() if stat.S_ISDIR(entry.mode)}
-    dependencies = await load_dependencies(tree, writers)
-    return [
-        TaskInputs(writer, dependencies.get(writer_id))
-        for writer_id, writer in writers.items()
-        if writer.task_name.encode() in directories
-    ]
-
-
 async def load_latest_inputs(
     metadata: MetadataClient, study: Study, timeout_seconds: float
 ) -> tuple[list[TaskInputs], list[str]]:
-    """Return each task's pending result, or else that in the latest version, and `list_absent_results`."""
+    """Return each task's pending result, or else that in the latest version, and the absent results."""
     latest_tree = None
     with contextlib.suppress(NotFoundError):
         latest = max(await fetch_versions(metadata, study.name), key=lambda version: version.number)
         latest_tree = VersionTree(create_fetcher(metadata, study, latest, timeout_seconds))
-    inputs = await load_task_inputs(latest_tree, (task.name for task in study.tasks if task.pending_result))
+    pending_names = {task.name for task in study.tasks if task.pending_result}
+    inputs, absent_names = await compare_committed_results(study, latest_tree, pending_names)
 
     async def load_result(task_name: str, tree: VersionTree) -> None:
-        inputs.extend(await load_task_inputs(tree))
+        inputs.extend(await load_task_inputs(tree, await load_writers(tree)))
 
     await visit_pending_results(metadata, study, timeout_seconds, load_result)
-    return inputs, list_absent_results(study, (await load_writers(latest_tree)).values())
+    return inputs, absent_names
