@@ -289,7 +289,7 @@ def test_request_waits_for_unavailable_data_and_for_a_new_agent(cluster, tmp_pat
 @pytest.mark.parametrize("max_fetch", ["100%", "1500kB"], ids=["sending", "stalled"])
 def test_response_is_reset_when_the_server_stops(cluster, max_fetch):
     version = cluster.publish_files({"large": LARGE * 4})
-    with serve_version(cluster, version.label, "--max-fetch", max_fetch) as (_, endpoint):
+    with serve_version(cluster, version.label, "--max-fetch", max_fetch, expected_status=69) as (_, endpoint):
         parts = urlsplit(endpoint["http"])
         connection = socket.create_connection((parts.hostname, parts.port), TIMEOUT_SECONDS)
         connection.sendall(f"GET {parts.path}/large HTTP/1.0\r\n\r\n".encode())

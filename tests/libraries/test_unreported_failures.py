@@ -192,6 +192,29 @@ def test_lost_chunk_ends_the_script_and_is_named(cluster, label, lost_chunk, tmp
     assert not list(mount_root.glob("pinch-script-*"))
 
 
+@pytest.mark.parametrize("kind", ["spawn", "os.fork", "Pool"])
+@pytest.mark.parametrize("handler", ["signal.default_int_handler", "lambda *_: None"])
+def test_script_that_is_process_1_is_ended(cluster, lost_chunk, tmp_path, kind, handler):
+    """Linux drops a SIGKILL that process 1 gets from its own namespace."""
+    call = f"call_in({kind!r}, read_file, dict(stall_timeout=0.1))"
+    script = write_script(tmp_path, create_script(f"signal.signal(signal.SIGINT, {handler}); print({call})"))
+    command = [
+        "unshare",
+        "--pid",
+        "--fork",
+        "--kill-child",
+        "--mount-proc",
+        sys.executable,
+        script,
+        lost_chunk[0],
+    ]
+    result = subprocess.run(
+        command, env=cluster.environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+    )
+    assert result.returncode and not result.stdout and lost_chunk[1] in result.stderr, result.stderr
+    assert "BrokenProcessPool" not in result.stderr
+
+
 @pytest.mark.parametrize("kind", ["main", "thread", "Pool"])
 def test_read_raises_under_a_launcher_and_fails_the_run(cluster, lost_chunk, tmp_path, kind):
     code = create_script(f"print(call_in({kind!r}, read_file, {{}}), flush=True); os._exit(0)")

@@ -13,7 +13,7 @@ import uvloop
 
 from pinch.cli._output import print_json, print_resolution
 from pinch.common.config import load_client_config
-from pinch.common.errors import UsageError
+from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.transport.addresses import format_address
 from pinch.model.names import parse_reference, parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
@@ -63,6 +63,7 @@ def command(
     """Serve one version over HTTP and S3, read-only, until Ctrl-C or SIGTERM.
 
     Prints its URL, which has a new secret. A request for unavailable data waits, and its chunk is logged.
+    Exits with 69 if a client has abandoned a request, or if the stop has interrupted one.
     """
     started_at, words = time.time(), ["pinch serve", reference]
     parse_reference(reference)
@@ -94,10 +95,13 @@ def command(
         uvloop.run(
             gateway.serve_until_signal(listener, tls_context, lambda: print_endpoint(endpoint, as_json))
         )
-        if (report := finish_agent(address, 0)).cache_budget_bytes:  # Otherwise the agent was replaced.
+        report = finish_agent(address, os.EX_UNAVAILABLE if gateway.failure else 0)
+        if report.cache_budget_bytes:  # Otherwise the agent was replaced.
             with contextlib.suppress(OSError):  # The terminal has hung up.
                 click.echo(report.format_summary(), err=True)
             record_run(report, words, started_at)
+    if gateway.failure:
+        raise UnavailableError(gateway.failure)
 
 
 def create_tls_context(certificate_path: str | None, key_path: str | None) -> ssl.SSLContext | None:

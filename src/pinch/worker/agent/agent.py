@@ -49,6 +49,7 @@ from pinch.worker.ipc.enclosing_run import create_version_error
 from pinch.worker.ipc.launch import Script
 from pinch.worker.ipc.messages import Done, Failure, Request, RunEndedError
 from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.ipc.standing_workers import has_waiting_worker
 
 if TYPE_CHECKING:
     from pinch.worker.agent.inference import InferenceHost
@@ -129,6 +130,8 @@ class Agent:
         self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
         self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
         self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
+        must_wait = functools.partial(has_waiting_worker, self._lookahead.owner_pid)
+        self._stalls.must_wait = self._services.fetcher.must_wait = must_wait
         self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)
         self._page_requests = PageRequests(self._services.record, self._sessions, self._stalls)
         self._forecasts = Forecasts(scheduler, self._memory, self._arena.slot_count, budget.disk_slot_count)

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 
 from pinch.common.system.notices import print_notice
 from pinch.model.names import format_size
@@ -14,6 +14,7 @@ MAX_RETRY_GAP_SECONDS = 0.5  # Blocked requests are retried far more often, unle
 
 class LimitStalls:
     def __init__(self, services: Services, raise_command: str) -> None:
+        self.must_wait: Callable[[], bool] = lambda: False  # It is asked at each timeout.
         self._services = services
         self._raise_command = raise_command
         self._deadlines: dict[Hashable, float] = {}
@@ -38,6 +39,8 @@ class LimitStalls:
                     f"To raise it, run{period}: {self._raise_command}"
                 )
             self._deadlines[request] = now + timeout
+        elif -math.inf < self._deadlines[request] < now and self.must_wait():
+            self._deadlines[request] = math.inf
         elif now > self._deadlines[request]:
             self._services.record.fail_chunk(chunk, f"was not fetched, because the run reached {limit}")
 

@@ -5,9 +5,11 @@ A wrong result of `is_service` or `find_main_pid` chooses between exiting and wa
 
 import contextlib
 import os
+import resource
 import signal
 import sys
 import threading
+import time
 from typing import NoReturn
 
 from pinch.common.errors import PinchError, UsageError
@@ -17,13 +19,15 @@ from pinch.worker.client.process_tree import find_main_pid, get_tree_address, li
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.enclosing_run import SCRIPT_ADDRESS_PREFIX
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, Failure, ReportScript
+from pinch.worker.ipc.standing_workers import ON_FAILURE_VARIABLE
 
-ON_FAILURE_VARIABLE = "PINCH_ON_FAILURE"
 MAIN_PID_VARIABLE = "PINCH_MAIN_PID"  # The main process of the script whose agent $PINCH_AGENT names.
 SERVICE_SUFFIX = ":service"  # Of that variable's value.
 SERVICE_MODULES = {"ipykernel.kernelapp", "distributed.cli.dask_worker", "distributed.cli.dask_spec"}
 SERVICE_PROGRAMS = {*SERVICE_MODULES, "ipykernel", "ipykernel_launcher", "dask", "dask-worker"}
 IPYTHON_PROGRAMS = {"ipython", "ipython3", "IPython"}
+INIT_PID = 1
+INTERRUPT_BURST_SECONDS = 2
 
 _exiting_threads: dict[int, int] = {}  # By process ID, since a fork copies it.
 
@@ -99,6 +103,25 @@ def kill_script_processes() -> None:
         main_pids.insert(0, owner_pid)
     # A main process dies first, so it cannot observe the death of a worker.
     for pid in [*main_pids, *(worker_pid for main_pid in main_pids for worker_pid in list_workers(main_pid))]:
-        if pid != os.getpid():
-            with contextlib.suppress(OSError):
-                os.kill(pid, signal.SIGKILL)
+        if pid == os.getpid():
+            continue
+        if pid == INIT_PID:
+            kill_init_process()
+        with contextlib.suppress(OSError):
+            os.kill(pid, signal.SIGKILL)
+
+
+def kill_init_process() -> NoReturn:
+    """End a script that is process 1 of its container, which ends this process too.
+
+    Linux drops the SIGKILL of another process there, but delivers that of RLIMIT_CPU at the first clock tick
+    in which the script runs. SIGINT makes it run. Until then, it must not observe a worker's exit.
+    """
+    with contextlib.suppress(OSError):
+        resource.prlimit(INIT_PID, resource.RLIMIT_CPU, (0, 0))
+    started_at = time.monotonic()
+    while True:
+        with contextlib.suppress(OSError):
+            os.kill(INIT_PID, signal.SIGINT)
+        if time.monotonic() > started_at + INTERRUPT_BURST_SECONDS:
+            time.sleep(INTERRUPT_BURST_SECONDS)

@@ -67,6 +67,7 @@ class Fetcher:
         self._processes = processes
         self.sharing = Sharing(memory_slot_count)
         self.on_stall: Callable[[], None] = lambda: None  # It may stop awaiting transfers.
+        self.must_wait: Callable[[], bool] = lambda: False  # Once true, the stall timeout is lifted.
         self._sources = SourcePool(tls_context, memory_slot_count // SLOTS_PER_IDLE_CONNECTION)
         self.site = read_site()
         self.tier = create_tier()
@@ -341,12 +342,17 @@ class Fetcher:
         is_revoked = f"status 401: {REVOKED_TOKEN_MESSAGE}" in transfer.errors.values()
         if not transfer.is_awaited:
             self.end_transfer(transfer)
-        elif (is_revoked or not transfer.has_transient_error) and is_grace_over:
+        elif (is_revoked or not transfer.has_transient_error) and is_grace_over and self._may_fail():
             self._report_stall(transfer, is_final=True)
             self.end_transfer(transfer)
         else:
             self._retry_times[transfer] = now + draw_backoff_seconds(0.05, transfer.round_count)
             transfer.round_count += 1
+
+    def _may_fail(self) -> bool:
+        if self._stall_timeout < math.inf and self.must_wait():
+            self._stall_timeout = math.inf
+        return self._stall_timeout < math.inf
 
     def _report_stall(self, transfer: Transfer, is_final: bool) -> None:
         self.on_stall()
@@ -431,7 +437,9 @@ class Fetcher:
             timeout = self._stall_timeout
             if now >= transfer.interrupt_time:
                 timeout = min(timeout, STALL_NOTICE_SECONDS)
-            is_final = now - transfer.awaited_since > timeout
+            is_final = now - transfer.awaited_since > timeout and (
+                now >= transfer.interrupt_time or self._may_fail()
+            )
             if is_final or now - transfer.awaited_since > STALL_NOTICE_SECONDS:
                 self._report_stall(transfer, is_final)
             if is_final:

@@ -58,6 +58,10 @@ class Exchange:
     def __exit__(self, *exception: object) -> None:
         Exchange.active_count -= 1
 
+    def is_answered(self) -> bool:
+        """Return whether the kernel has all of the response."""
+        return self._has_all_data and not (self._transport and self._transport.get_write_buffer_size())
+
     def is_abandoned(self) -> bool:
         """Return whether the client may have timed out. Call it as the connection ends.
 
@@ -66,6 +70,8 @@ class Exchange:
         """
         if self.response is None:
             return True
+        if self.request.secure:  # TCP's counters include TLS's own records.
+            return self.needs_all and not self._has_all_data
         state, written_bytes = get_connection_state(self._transport), self.request.writer.output_size
         if state.received_bytes == self._initial_state.received_bytes:  # There is no FIN.
             return self.needs_all and not state.is_open

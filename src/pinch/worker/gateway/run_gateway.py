@@ -5,23 +5,24 @@ import contextlib
 import functools
 import gc
 import os
+import re
 import select
 import socket
 
 import uvloop
-from aiohttp import web
 
 from pinch.common.errors import PinchError, UnavailableError
-from pinch.model.manifest import File
 from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.gateway.abandonment import get_call_id
 from pinch.worker.gateway.connections import find_client_uid
 from pinch.worker.gateway.endpoint import Endpoint
 from pinch.worker.gateway.exchange import Exchange, check_current_client
 from pinch.worker.gateway.server import Gateway
+from pinch.worker.ipc.standing_workers import end_run_of_workers
 
 HEARTBEAT_SECONDS = 0.5  # For the launcher's hang detector.
 CACHED_CONNECTION_COUNT = 64
-ZARR_2_METADATA_NAMES = (".zarray", ".zmetadata")
+LAST_ATTEMPT_PATTERN = re.compile(r"attempt=(\d+); max=\1\b")
 DRAIN_TIMEOUT_SECONDS = 2  # A process outside the run may keep connecting.
 DRAIN_ITERATION_COUNT = 8  # More than the event loop needs from an accept to the request's handler.
 
@@ -31,13 +32,23 @@ class RunGateway(Gateway):
         super().__init__(reader, endpoint)
         self._has_s3 = has_s3
         self._find_client_uid = functools.lru_cache(CACHED_CONNECTION_COUNT)(find_client_uid)
-        self._latest_exchanges: dict[web.RequestHandler, Exchange] = {}  # Of each open connection.
-        self._last_attempts: dict[object, Exchange] = {}  # Of each call that is open or was abandoned.
-        self._zarr_directories: set[str] = set()  # The URL paths whose Zarr 2 metadata was requested.
+        self._launcher_pid = os.getppid()
+        self._retried_paths: dict[str, str] = {}  # The ID of the first abandoned call for each.
 
     def _record_failure(self, error: PinchError) -> None:
         with contextlib.suppress(PinchError):  # The run has failed or ended already, or has lost its agent.
             self._reader.client.report_error(error)
+        end_run_of_workers(self._launcher_pid)
+
+    def _handle_abandonment(self, exchange: Exchange) -> None:
+        """A standing worker is about to return a result, unless its SDK retries the call."""
+        call_id, request = get_call_id(exchange), exchange.request
+        is_last = LAST_ATTEMPT_PATTERN.search(request.headers.get("amz-sdk-request", ""))
+        is_retried = (
+            call_id and not is_last and self._retried_paths.setdefault(request.raw_path, call_id) == call_id
+        )
+        if not is_retried and end_run_of_workers(self._launcher_pid):
+            self._record_failure(UnavailableError(self._describe_abandonment(exchange)))
 
     def _check_client(self, exchange: Exchange, has_secret: bool, bucket: str) -> None:
         """Every user can see an expanded {http} in the list of processes."""
@@ -51,33 +62,6 @@ class RunGateway(Gateway):
             )
             self._record_failure(UnavailableError(message))
         super()._check_client(exchange, has_secret and is_owner, bucket)
-        self._track_exchange(exchange)
-
-    def _track_exchange(self, exchange: Exchange) -> None:
-        """A connection's next request shows that its client has read the previous response."""
-        if previous := self._latest_exchanges.get(exchange.request.protocol):
-            self._forget_attempt(previous)
-        self._latest_exchanges[exchange.request.protocol] = exchange
-        self._last_attempts[get_call_key(exchange)] = exchange
-
-    async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
-        """A total timeout can expire while data is unread, and Zarr 2 reads its chunks without a range."""
-        directory, _, name = exchange.request.path.rpartition("/")
-        if name in ZARR_2_METADATA_NAMES:
-            self._zarr_directories.add(directory)
-        elif self._zarr_directories and not name.startswith("."):
-            while directory and directory not in self._zarr_directories:
-                directory = directory.rpartition("/")[0]
-            exchange.needs_all |= bool(directory)
-        await super()._send_file(exchange, file, has_ranges)
-
-    def _end_connection(self, connection: web.RequestHandler) -> None:
-        if (exchange := self._latest_exchanges.pop(connection, None)) and not exchange.is_abandoned():
-            self._forget_attempt(exchange)
-
-    def _forget_attempt(self, exchange: Exchange) -> None:
-        if self._last_attempts.get(key := get_call_key(exchange)) is exchange:
-            del self._last_attempts[key]
 
     async def serve_until_end(self, listener: socket.socket, owner_descriptor: int) -> None:
         """Serve until the launcher closes its end of `owner_descriptor`, after the run's last process."""
@@ -94,25 +78,13 @@ class RunGateway(Gateway):
                 has_pending_connection = bool(poller.poll(0))
                 for _ in range(DRAIN_ITERATION_COUNT):
                     await asyncio.sleep(0)
-            for connection in list(self._latest_exchanges):
-                self._end_connection(connection)
-            self._report_abandoned_request()
-
-    def _report_abandoned_request(self) -> None:
-        if exchange := next(iter(self._last_attempts.values()), None):
-            path = exchange.request.path.replace(f"/{self._endpoint.secret}/", "/")
-            message = (
-                f"a client has abandoned `{exchange.request.method} {path}` while that waited for "
-                f"{exchange.awaited_data} in {self._endpoint.label}. It may have taken the data for absent: "
-                "raise its timeout. If it cancels requests by design, use {data}, or {s3} for Zarr's "
-                "LRUStoreCache, or check the output and accept it with `pinch output adopt`"
-            )
-            self._record_failure(UnavailableError(message))
-
-
-def get_call_key(exchange: Exchange) -> object:
-    """AWS's SDKs send one ID with all attempts of a call. No other retry differs from a separate read."""
-    return exchange.request.headers.get("amz-sdk-invocation-id") or exchange
+            if exchange := self._tracker.find_abandoned_exchange():
+                message = (
+                    f"{self._describe_abandonment(exchange)}. If it cancels requests by design, use "
+                    "{data}, or {s3} for Zarr's LRUStoreCache, or check the output and accept it with "
+                    "`pinch output adopt`"
+                )
+                self._record_failure(UnavailableError(message))
 
 
 def serve_run(

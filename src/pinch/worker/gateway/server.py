@@ -23,6 +23,7 @@ from pinch.model.manifest import MAX_PATH_BYTES, File
 from pinch.model.names import decode_key, encode_key
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway import s3
+from pinch.worker.gateway.abandonment import AbandonmentTracker
 from pinch.worker.gateway.conditions import (
     create_validators,
     evaluate_preconditions,
@@ -60,6 +61,7 @@ class Gateway:
         self._endpoint = endpoint
         self._cors_origins = cors_origins
         self._find_target = lru_cache(CACHED_PATH_COUNT)(partial(find_target, reader.manifest))
+        self._tracker = AbandonmentTracker(self._handle_abandonment)
 
     def _handle_read_failure(self, client: AgentClient, error: PinchError) -> None:
         """Called in a thread. Raise, or return once the read may be repeated."""
@@ -73,8 +75,19 @@ class Gateway:
         if not has_secret:
             raise RequestError(HTTPStatus.FORBIDDEN, "AccessDenied", "the request lacks the gateway's secret")
 
-    def _end_connection(self, connection: web.RequestHandler) -> None:
-        """Called before the socket is closed."""
+    def _handle_abandonment(self, exchange: Exchange) -> None:
+        """Called as soon as a client has left `exchange` without its data. A retry may follow."""
+
+    def _describe_request(self, exchange: Exchange) -> str:
+        path = exchange.request.path.replace(f"/{self._endpoint.secret}/", "/")
+        return f"`{exchange.request.method} {path}`"
+
+    def _describe_abandonment(self, exchange: Exchange) -> str:
+        return (
+            f"a client has abandoned {self._describe_request(exchange)} while that waited for "
+            f"{exchange.awaited_data} in {self._endpoint.label}. It may have taken the data for absent: "
+            "raise its timeout"
+        )
 
     @contextlib.asynccontextmanager
     async def serve_requests(
@@ -91,7 +104,7 @@ class Gateway:
             keepalive_timeout=KEEPALIVE_SECONDS,
             max_line_size=12 * MAX_PATH_BYTES,
         )
-        server.on_connection_lost = self._end_connection
+        server.on_connection_lost = self._tracker.end_connection
         await loop.create_server(server, sock=listener, ssl=tls_context, backlog=socket.SOMAXCONN)
         try:
             yield
@@ -152,6 +165,7 @@ class Gateway:
         authorization = request.headers.get("Authorization", "")
         has_secret = is_http or self._is_secret(s3.find_access_key(authorization, query))
         self._check_client(exchange, has_secret, root)
+        self._tracker.add_exchange(exchange)
         if root != (expected_root := endpoint.label if is_http else endpoint.bucket):
             message = f"a client has asked the gateway for {root!r}, but it serves only {expected_root}"
             if root:
@@ -198,6 +212,7 @@ class Gateway:
 
     async def _send_file(self, exchange: Exchange, file: File, has_ranges: bool) -> None:
         request, size = exchange.request, file.entry.size
+        self._tracker.classify_file(exchange)
         validators = create_validators(self._reader.manifest_digest, file)
         status, headers = evaluate_preconditions(request, validators), validators.create_headers()
         if status == HTTPStatus.PRECONDITION_FAILED:

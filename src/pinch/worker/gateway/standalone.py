@@ -1,16 +1,22 @@
-"""The gateway of `pinch serve`. No exit status reaches its clients, so a failed read waits for an agent."""
+"""The gateway of `pinch serve`. Its exit status reaches no client, so a failed read waits for an agent."""
 
 import asyncio
 import signal
 import socket
 import ssl
+import time
 from collections.abc import Callable, Collection
 
 from pinch.common.errors import PinchError
+from pinch.common.system.notices import print_notice
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway.endpoint import Endpoint
+from pinch.worker.gateway.exchange import Exchange
 from pinch.worker.gateway.server import Gateway
 from pinch.worker.mount.standalone.recovery import AgentRecovery
+
+NOTICE_INTERVAL_SECONDS = 10
+SETTLE_SECONDS = 0.05  # For the event loop to see the connections that were closed before the signal.
 
 
 class StandaloneGateway(Gateway):
@@ -23,9 +29,26 @@ class StandaloneGateway(Gateway):
     ) -> None:
         super().__init__(reader, endpoint, cors_origins)
         self._recovery = recovery
+        self.failure: str | None = None  # Why a client may have taken data for absent.
+        self._next_notice_time = 0.0
 
     def _handle_read_failure(self, client: AgentClient, error: PinchError) -> None:
         self._recovery.wait_for_agent(client, error)
+
+    def _handle_abandonment(self, exchange: Exchange) -> None:
+        if time.monotonic() >= self._next_notice_time:
+            self._next_notice_time = time.monotonic() + NOTICE_INTERVAL_SECONDS
+            print_notice(self._describe_abandonment(exchange))
+
+    def _find_interruption(self) -> str | None:
+        """Return why the stop of this server may give a client an error in place of data."""
+        remedy = "It may take the data for absent: end the clients before `pinch serve`"
+        for exchange in self._tracker.list_open_exchanges():
+            if not exchange.is_answered():
+                return f"the server has stopped during {self._describe_request(exchange)}. {remedy}"
+        if self._tracker.has_zarr_2_client():
+            return f"the server has stopped while a client of a Zarr 2 array was connected. {remedy}"
+        return None
 
     async def serve_until_signal(
         self, listener: socket.socket, tls_context: ssl.SSLContext | None, on_ready: Callable[[], None]
@@ -37,3 +60,7 @@ class StandaloneGateway(Gateway):
         async with self.serve_requests(listener, tls_context):
             on_ready()
             await is_stopped.wait()
+            await asyncio.sleep(SETTLE_SECONDS)
+            self.failure = self._find_interruption()
+            if exchange := self._tracker.find_abandoned_exchange():
+                self.failure = self.failure or self._describe_abandonment(exchange)

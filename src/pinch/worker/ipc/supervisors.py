@@ -18,10 +18,13 @@ def mark_as_supervisor(agent_address: str, is_task: bool) -> None:
     create_memory_file(f"{ADDRESS_FILE_PREFIX}{agent_address}")
 
 
-def iterate_supervisor_pids(pid: int, *names: str) -> Iterator[int]:
+def is_named(pid: int, *names: str) -> bool:
     """Unlike its descriptors, a process's name is readable from another user namespace."""
-    contents = [f"{name}\n".encode() for name in names]
-    return (item for item in iterate_ancestor_pids(pid) if read_process_file(item, "comm") in contents)
+    return read_process_file(pid, "comm") in [f"{name}\n".encode() for name in names]
+
+
+def iterate_supervisor_pids(pid: int, *names: str) -> Iterator[int]:
+    return (item for item in iterate_ancestor_pids(pid) if is_named(item, *names))
 
 
 def iterate_run_addresses(pid: int) -> Iterator[str]:

@@ -9,6 +9,7 @@ import time
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
 from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.ipc.standing_workers import end_run_of_workers
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.deadlocks import DeadlockDetector
 from pinch.worker.mount.fuse.kernel import Opcode, OperationError
@@ -85,6 +86,7 @@ class RunServer(FuseServer):
             if not flags & kernel.FUSE_READ_LOCKOWNER and thread_id not in self.threads.thread_ids:
                 self._fault_times.setdefault(thread_id, time.monotonic())
         self._fail_other_run(thread_id)
+        end_run_of_workers(self._launcher_pid)
         return b"", errno.EIO  # The agent has recorded the failure on the run, or is itself lost.
 
     def _continue_wait(self, unique: int, thread_id: int) -> None:
