@@ -155,6 +155,10 @@ def check_invariants(scheduler, budget, requests):
     assert cache.loading_count == count_blocks(chunk.loading & chunk.disk.mask for chunk in chunks)
     assert cache.spilling_count == count_blocks(chunk.spilling for chunk in chunks)
     assert cache.frequent_count == count_blocks(chunk.frequent for chunk in chunks)
+    assert cache.working_set.returned_count == count_blocks(chunk.returned for chunk in chunks)
+    assert cache.working_set.speculative_count == count_blocks(
+        chunk.unread & ~chunk.returned for chunk in chunks
+    )
     assert all(chunk.memory.mask | chunk.disk.mask | chunk.pinned for chunk in chunks)
     unexplained = {chunk.id: chunk.pinned for chunk in chunks}
     for plan in scheduler.plans:

@@ -22,6 +22,7 @@ from pinch.policy.scheduler.masks import (
 )
 from pinch.policy.scheduler.memory_slots import MemorySlots, RefetchMeter
 from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
+from pinch.policy.scheduler.working_set import WorkingSet
 
 MAX_RECENT_BLOCKS = 32
 SPILL_BATCH_BLOCKS = 64
@@ -51,6 +52,7 @@ class Cache:
         self.free_target = 0  # Free slots to keep ready, so that no transfer waits for a disk write.
         self.peak_slot_count = 0
         self.is_disk_buffered = False  # Whether readers copy the disk tier's blocks from the page cache.
+        self.working_set = WorkingSet(budget.memory_slot_count + budget.disk_slot_count)
         self._budget = budget
         self._find_next_uses = find_next_uses
         self._waste_limit = waste_limit
@@ -109,6 +111,14 @@ class Cache:
             and self.spilling_count > 0
             and len(self._disk) > 0
             and not self.disk_speed.is_slow
+        )
+
+    @property
+    def has_excess_speculation(self) -> bool:
+        """Whether unread blocks hold slots that the working set needs."""
+        working_set = self.working_set
+        return bool(working_set.returned_count) and working_set.speculative_count > max(
+            self._count_usable_slots() - working_set.protected_count, working_set.credit
         )
 
     @property
@@ -190,6 +200,24 @@ class Cache:
         )
         return self.memory.free_count if self.free_target and must_wait else self.available_count
 
+    def admit_speculation(self, chunk_id: int, mask: int, may_overshoot: bool) -> int:
+        """Return the first of the absent blocks in `mask` whose prefetch displaces no working set.
+
+        From the first plan that `may_overshoot`, what was read once is protected too, until it overflows.
+        """
+        working_set = self.working_set
+        protected_count, min_count = working_set.protected_count, working_set.credit
+        working_set.has_long_plans |= may_overshoot
+        if working_set.has_long_plans and not working_set.has_overflowed:
+            min_count = working_set.max_credit
+            protected_count = self.memory_block_count + self.disk_block_count - working_set.speculative_count
+        if not protected_count or not (new := mask & ~working_set.get_evicted_mask(chunk_id)):
+            return mask
+        max_count = max(self._count_usable_slots() - protected_count, min_count)
+        self._drop_speculation(max_count - new.bit_count())
+        refused = new ^ take_blocks(new, max_count - working_set.speculative_count)
+        return mask & (refused & -refused) - 1
+
     def pin_blocks(self, chunk_id: int, mask: int) -> ChunkState:
         if (chunk := self.chunks.get(chunk_id)) is None:
             chunk = self.chunks[chunk_id] = ChunkState(chunk_id)
@@ -241,6 +269,7 @@ class Cache:
         chunk.passed &= ~mask
         if unread:
             chunk.unread ^= unread
+            self.working_set.record_read(chunk, unread)
             for source, prefetched in chunk.sources:
                 if prefetched & unread:
                     source.used_blocks += (prefetched & unread).bit_count()
@@ -286,6 +315,9 @@ class Cache:
 
     def start_fetch(self, chunk: ChunkState, mask: int, source: SourceStatistics | None) -> None:
         """Like `start_load`, for absent blocks. `source` prefetches them, and is None for a demand."""
+        self.working_set.record_fetch(chunk, mask, source is not None)
+        if mask & chunk.returned:
+            self._drop_speculation(self._count_usable_slots() - self.working_set.protected_count)
         self._start_transfer(DEMAND if source is None else PREFETCH, chunk, mask)
         self.fetching_count += mask.bit_count()
         self._fetch_count_since_load += mask.bit_count()
@@ -328,6 +360,7 @@ class Cache:
     def abort_fetch(self, chunk: ChunkState, mask: int) -> None:
         chunk.in_flight ^= mask
         self.fetching_count -= mask.bit_count()
+        self.working_set.record_read(chunk, mask & chunk.unread & ~chunk.disk.mask)  # They are no waste.
         chunk.unread &= ~mask | chunk.disk.mask
         self._drop_blocks(chunk, mask)
 
@@ -435,6 +468,25 @@ class Cache:
                 self._unspilled.truncate(len(self._disk))
             self._drop_blocks(chunk, mask)
 
+    def _count_usable_slots(self) -> int:
+        """Return how many blocks the tiers hold without an eviction."""
+        return self.capacity - (self.free_target or self.memory.slot_count // SLACK_DIVISOR)
+
+    def _drop_speculation(self, max_count: int) -> None:
+        """Evict unpinned speculative blocks from both tiers, while over `max_count` are cached."""
+        working_set = self.working_set
+        while (count := working_set.speculative_count - max_count) > 0 and working_set.unpinned.block_count:
+            chunk_id, mask = working_set.unpinned.pop_blocks(count)
+            chunk = self.chunks[chunk_id]
+            mask &= chunk.unread & ~(chunk.pinned | chunk.in_flight | chunk.spilling)
+            if in_memory := mask & chunk.memory.mask:
+                self.evictable.remove_blocks(chunk_id, in_memory)
+                self._drop_blocks(chunk, in_memory)
+            if on_disk := mask & chunk.disk.mask:
+                self._disk_evictable.remove_blocks(chunk_id, on_disk)
+                self._disk.release(chunk.disk.pop_slots(on_disk))
+                self._forget_blocks(chunk, on_disk)
+
     def _spill_blocks(self, chunk: ChunkState, mask: int, next_use: int | None) -> None:
         if copies := mask & chunk.disk.mask:
             self._drop_blocks(chunk, copies)
@@ -480,6 +532,7 @@ class Cache:
             self._forget_blocks(chunk, mask)
 
     def _enqueue_blocks(self, queue: EvictionQueue, chunk: ChunkState, mask: int) -> None:
+        self.working_set.record_release(chunk, mask)
         chunk.planned &= ~mask
         for next_use, part in self._find_next_uses(chunk.id, mask):
             queue.add_blocks(chunk.id, part, PREDICTED, next_use)
@@ -512,6 +565,7 @@ class Cache:
             self._forget_blocks(chunk, mask ^ on_disk)
 
     def _forget_blocks(self, chunk: ChunkState, mask: int) -> None:
+        self.working_set.record_eviction(chunk, mask)
         self.frequent_count -= (chunk.frequent & mask).bit_count()
         chunk.frequent &= ~mask
         chunk.refetched &= ~mask

@@ -58,6 +58,7 @@ class ChunkState:
         "preloaded",
         "recent",
         "refetched",
+        "returned",
         "sources",
         "spilling",
         "unread",
@@ -82,6 +83,7 @@ class ChunkState:
         self.planned = 0  # They had a use in a plan when they last entered an eviction queue.
         self.passed = 0  # By a repeated sweep, and not read since.
         self.refetched = 0  # Unread, and counted as avoidable fetches at their prefetch.
+        self.returned = 0  # Read, evicted from both tiers, and soon fetched again.
         self._extra_pins: tuple[int, ...] = ()  # Item i has bit i of each block's pin count less one.
 
     @property

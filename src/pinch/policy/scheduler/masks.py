@@ -79,6 +79,9 @@ class BlockQueue:
         self.block_count = 0
         self._masks: OrderedDict[int, int] = OrderedDict()
 
+    def get_mask(self, chunk_id: int) -> int:
+        return self._masks.get(chunk_id, 0)
+
     def add_blocks(self, chunk_id: int, mask: int) -> None:
         previous = self._masks.pop(chunk_id, 0)
         self._masks[chunk_id] = previous | mask

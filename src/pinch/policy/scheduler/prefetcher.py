@@ -210,6 +210,9 @@ class Prefetcher:
                 is_ahead = is_ahead or cache.in_flight_count >= sufficient_count
                 absent = self.get_fetchable_mask(chunk_id)
                 mask = take_blocks(get_prefix(mask, absent), cache.get_max_prefetch_count(False, is_ahead))
+                # Such a plan can fill the cache, and does not know where the reader turns back.
+                may_overshoot = plan.prediction.is_exhaustive and not plan.prediction.knows_reuse
+                mask = cache.admit_speculation(chunk_id, mask, may_overshoot)
                 if not (
                     mask := self.prefetch_blocks(
                         chunk_id, mask, source, plan.prediction.credit_per_access > 0

@@ -51,6 +51,7 @@ class RetentionQueue:
                 queue[chunk_id] = remaining, source
             else:
                 del queue[chunk_id]
-            if started := prefetcher.prefetch_blocks(chunk_id, mask ^ remaining, source, is_widening=True):
+            mask = cache.admit_speculation(chunk_id, mask ^ remaining, may_overshoot=False)
+            if started := prefetcher.prefetch_blocks(chunk_id, mask, source, is_widening=True):
                 cache.unpin_blocks(chunk_id, started)
                 count -= started.bit_count()

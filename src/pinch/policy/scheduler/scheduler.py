@@ -218,6 +218,8 @@ class Scheduler:
     def take_instructions(self) -> list[Instruction]:
         tracker, self._completed_count = self._tracker, 0
         tracker.update_next_uses()
+        if self.cache.has_excess_speculation:
+            tracker.pause_idle_plans(tracker.streams.access_index)
         self._demands.start_requests()
         tracker.cancel_idle_plans()
         is_enabled = self.is_prefetch_enabled and not self._demands.queued_ids
