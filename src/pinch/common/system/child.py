@@ -6,9 +6,9 @@ import os
 import socket
 import sys
 from collections.abc import Callable
-from itertools import pairwise
 
 from pinch.common.errors import AdmissionError
+from pinch.common.system.linux import close_descriptors
 from pinch.common.system.signals import ignore_job_signals
 from pinch.common.system.threads import reduce_thread_address_space
 
@@ -51,9 +51,7 @@ class Child:
             owner_descriptor = child_end.detach()
             for descriptor in (0, 1):
                 os.dup2(null_descriptor, descriptor)
-            boundaries = sorted((2, owner_descriptor, *kept_descriptors, os.sysconf("SC_OPEN_MAX")))
-            for low, high in pairwise(boundaries):
-                os.closerange(low + 1, high)
+            close_descriptors({0, 1, 2, owner_descriptor, *kept_descriptors})
             main(owner_descriptor)
             exit_status = 0
         except BaseException:

@@ -4,11 +4,12 @@ Every process imports this module, so it imports ctypes only where it is used.
 """
 
 import contextlib
+import errno
 import functools
 import mmap
 import os
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Container, Sequence
 
 F_GET_SEALS = 1034
 MS_RDONLY, MS_NOSUID, MS_NODEV, MS_REC, MS_SLAVE = 1, 2, 4, 1 << 14, 1 << 19
@@ -16,6 +17,7 @@ RWF_NOWAIT = 8
 TCP_NOTSENT_LOWAT = 25
 
 _MFD_CLOEXEC = 1
+_SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_CAPBSET_DROP = 1, 15, 24
 _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 36, 38
 _CAP_SETGID, _CAP_SETUID = 6, 7
@@ -43,6 +45,30 @@ def open_pidfd(pid: int) -> int:
 def copy_descriptor(pidfd: int, descriptor: int) -> int:
     """Duplicate another process's `descriptor`. It needs Linux 5.6, and permission to trace that process."""
     return call_libc("syscall", _SYS_PIDFD_GETFD, pidfd, descriptor, 0)
+
+
+def close_descriptors(kept_descriptors: Container[int]) -> None:
+    """Close the calling thread's other descriptors. `os.closerange` may call `close` for 2**30 numbers."""
+    for descriptor in map(int, os.listdir("/proc/thread-self/fd")):
+        if descriptor not in kept_descriptors:
+            with contextlib.suppress(OSError):  # It was that of the listing.
+                os.close(descriptor)
+
+
+def read_cached(descriptor: int, buffers: Sequence[bytearray | memoryview], offset: int) -> int:
+    """Like `os.preadv`, but only from the page cache. Raise EOPNOTSUPP where that cannot be requested."""
+    try:
+        return os.preadv(descriptor, buffers, offset, RWF_NOWAIT)
+    except NotImplementedError:
+        raise OSError(errno.EOPNOTSUPP, "this build of Python lacks preadv2") from None
+
+
+def write_back_range(descriptor: int, offset: int, length: int) -> None:
+    """Write the range's dirty pages, and wait for them. A `length` of 0 means up to EOF."""
+    import ctypes
+
+    arguments = ctypes.c_int64(offset), ctypes.c_int64(length), _SYNC_FILE_RANGE_WRITE_AND_WAIT
+    call_libc("sync_file_range", descriptor, *arguments)
 
 
 def set_parent_death_signal(signal_number: int) -> None:

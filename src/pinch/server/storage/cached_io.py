@@ -6,7 +6,7 @@ import mmap
 import os
 from pathlib import Path
 
-from pinch.common.system.linux import RWF_NOWAIT
+from pinch.common.system.linux import read_cached
 from pinch.common.system.synchronizer import get_filesystem_type
 
 _SYS_OPENAT2 = 437  # The same on every architecture that Python supports, except MIPS.
@@ -30,7 +30,7 @@ class CachedIO:
     def __init__(self, directory: Path) -> None:
         filesystem_type = get_filesystem_type(directory)
         # tmpfs has no disk to wait for, and rejects RWF_NOWAIT.
-        self._read_flags = 0 if filesystem_type == "tmpfs" else RWF_NOWAIT
+        self._read = os.preadv if filesystem_type == "tmpfs" else read_cached
         self._may_open_block = filesystem_type.startswith(_SERVED_FILESYSTEM_TYPES)
 
     def open_file(self, path: str) -> int:
@@ -44,10 +44,8 @@ class CachedIO:
 
     def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
         try:
-            if os.preadv(descriptor, (buffer,), offset, self._read_flags) == len(buffer):
+            if self._read(descriptor, (buffer,), offset) == len(buffer):
                 return
-        except NotImplementedError:  # conda's builds of Python take no flags.
-            pass
         except OSError as error:
             if error.errno != errno.EOPNOTSUPP:
                 raise

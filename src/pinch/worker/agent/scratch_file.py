@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from pinch.common.system.linux import RWF_NOWAIT
+from pinch.common.system.linux import read_cached
 from pinch.common.system.threads import try_start_thread
 from pinch.model.digest import BLOCK_BYTES
 
@@ -41,7 +41,7 @@ def create_unnamed_file(directory: Path) -> io.FileIO:
 def try_enable_cached_reads(descriptor: int) -> bool:
     """Return False if the file system refuses RWF_NOWAIT, as network file systems do."""
     try:
-        os.preadv(descriptor, [bytearray(1)], 0, RWF_NOWAIT)
+        read_cached(descriptor, [bytearray(1)], 0)
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # Adjacent slots hold unrelated blocks.
     except OSError:
         return False
@@ -106,7 +106,7 @@ class ScratchFile:
     def read_views(self, views: list[memoryview], offset: int, may_wait: bool = True) -> bool:
         """Return whether everything was read. Unless `may_wait`, only the page cache is used."""
         try:
-            byte_count = os.preadv(self.descriptor, views, offset, 0 if may_wait else RWF_NOWAIT)
+            byte_count = (os.preadv if may_wait else read_cached)(self.descriptor, views, offset)
         except OSError:
             return False
         return byte_count == sum(map(len, views))

@@ -23,7 +23,7 @@ from typing import TypeVar
 
 from blake3 import blake3
 
-from pinch.common.system.linux import RWF_NOWAIT, create_memory_file
+from pinch.common.system.linux import create_memory_file, read_cached
 from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.model.access import BLOCK_INDEX_BITS
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, BLOCKS_PER_CHUNK, DIGEST_BYTES, Buffer, hash_block
@@ -301,7 +301,7 @@ class DiskReader(TableReader):
             return None
         block = bytearray(self._lengths[slot])
         try:
-            os.preadv(self._descriptor, [block], slot << BLOCK_SHIFT, RWF_NOWAIT)
+            read_cached(self._descriptor, [block], slot << BLOCK_SHIFT)
         except OSError as error:
             if is_from_signal_handler(error):
                 raise
