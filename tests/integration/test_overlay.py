@@ -117,7 +117,6 @@ def test_writes_fetch_nothing(cluster, version, tmp_path):
             os.pwrite(descriptor, b"changed", offset)
         os.ftruncate(descriptor, 30_000_000)
         os.rename("large.bin", "many/moved.bin")
-        # A writable descriptor would read the whole page, like a mapping.
         print(os.pread(os.open("many/moved.bin", os.O_RDONLY), 7, 100_007))
     """
     outcome = Analysis(

@@ -54,15 +54,20 @@ def pack_attributes(file: File | Node, version_ctime_ns: int) -> bytes:
     )
 
 
+def get_attribute_lifetime(file: File | Node) -> int:
+    """A store through a mapping changes the mtime, and the kernel does not report it."""
+    return 0 if isinstance(file, Node) and file.read_write_count else LIFETIME_SECONDS
+
+
 def pack_attributes_reply(file: File | Node, version_ctime_ns: int) -> bytes:
-    return kernel.ATTRIBUTES_OUT.pack(LIFETIME_SECONDS) + pack_attributes(file, version_ctime_ns)
+    return kernel.ATTRIBUTES_OUT.pack(get_attribute_lifetime(file)) + pack_attributes(file, version_ctime_ns)
 
 
 def pack_entry(file: File | Node | None, version_ctime_ns: int) -> bytes:
     if file is None:
         return ABSENT_ENTRY
     node_id = file.node_id if isinstance(file, Node) else file.ordinal + 1
-    lifetimes = LIFETIME_SECONDS, LIFETIME_SECONDS
+    lifetimes = LIFETIME_SECONDS, get_attribute_lifetime(file)
     return kernel.ENTRY_OUT.pack(node_id, 0, *lifetimes) + pack_attributes(file, version_ctime_ns)
 
 

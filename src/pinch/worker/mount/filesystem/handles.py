@@ -44,6 +44,13 @@ class OpenHandles:
                 self._drop_unused_pages(node_id)
         return count
 
+    def invalidate_attributes(self, node_id: int) -> None:
+        self._notify_kernel(kernel.pack_invalidation(node_id, -1))
+
+    def invalidate_range(self, node_id: int, offset: int, length: int) -> None:
+        with self._threads.depend_on_requests():
+            self._notify_kernel(kernel.pack_invalidation(node_id, offset, length))
+
     def store_content(self, node_id: int, content: bytes) -> None:
         """This overwrites dirty pages, and waits uninterruptibly for a page whose READ is unanswered."""
         self._notify_kernel(kernel.pack_store_header(node_id, len(content)), content)

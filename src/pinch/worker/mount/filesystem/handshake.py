@@ -37,7 +37,8 @@ def negotiate_flags(descriptor: int, allows_direct_io: bool) -> int:
             kernel.INIT_FLAGS2.unpack_from(request, kernel.IN_HEADER.size + kernel.INIT_IN.size)[0] << 32
         )
     # Direct I/O keeps a second copy of the data out of the page cache and shows every read as it is.
-    # Before Linux 6.6 it rules out shared mappings, so those kernels get buffered reads.
+    # Before Linux 6.9, a `fork` during a direct read can lose its bytes, so those kernels get buffered reads.
+    allows_direct_io &= minor >= kernel.PINNING_MINOR_VERSION
     flags: int = offered & (REQUESTED_FLAGS | allows_direct_io * kernel.FUSE_DIRECT_IO_ALLOW_MMAP)
     reply = kernel.INIT_OUT.pack(
         kernel.MAJOR_VERSION,

@@ -22,18 +22,23 @@ from pinch.worker.mount.filesystem.reads import ReadOperation
 from pinch.worker.mount.filesystem.writes import (
     CACHED_FLAGS,
     COUNTED_HANDLE,
+    COUNTED_HANDLES,
+    READ_WRITE_HANDLE,
     SCANNING_HANDLE,
-    WRITABLE_HANDLE,
     WriteOperations,
 )
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
-from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID
+from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node, set_range
 
 
 class Operations:
-    """The kernel handles flock and POSIX locks. Only node IDs in `_nodes` involve the overlay."""
+    """The kernel handles flock and POSIX locks. Only node IDs in `_nodes` involve the overlay.
+
+    A file's writable handles all have direct I/O, or none of its handles has: each `mmap` of a direct handle
+    drops all pages, even those of a cached `write` that is still in flight (journal/page-coherence.md).
+    """
 
     def __init__(
         self,
@@ -62,6 +67,8 @@ class Operations:
         self._scans = self._reads.scans
         self._server_thread_ids = threads.thread_ids
         self._files = files
+        self._readahead = readahead
+        writes.on_write = self._mark_stale_range
         listings = Listings(reader, self._nodes, files, self._check_run)
         self.table: dict[int, Operation] = {
             **writes.table,
@@ -71,6 +78,7 @@ class Operations:
             Opcode.ACCESS: self._check_access,
             Opcode.OPEN: self._open_file,
             Opcode.READ: self._reads.read_file,
+            Opcode.WRITE: self._write_file,
             Opcode.OPENDIR: listings.open_directory,
             Opcode.READDIR: functools.partial(listings.read_directory, False),
             Opcode.READDIRPLUS: functools.partial(listings.read_directory, True),
@@ -100,7 +108,40 @@ class Operations:
         if node_id != ROOT_NODE_ID:  # `df` must not make a mount in the background start an agent.
             self._check_run()
         file = self._nodes.get(node_id) or self._files.get_attributes(node_id)
+        if (
+            isinstance(file, Node)
+            and self._may_have_dirty_pages(file)
+            and not kernel.GETATTR_IN.unpack_from(arguments)[0] & kernel.FUSE_GETATTR_FH
+            and thread_id not in self._server_thread_ids
+        ):
+            self._readahead.write_back_pages(node_id)  # That sets the mtime.
+            with self._writes.lock_overlay():
+                return pack_attributes_reply(file, self._ctime_ns)
         return pack_attributes_reply(file, self._ctime_ns)
+
+    def _has_direct_writes(self, node_id: int) -> bool:
+        return self._reads.handles_page_faults and node_id < FIRST_CREATED_NODE_ID
+
+    def _may_have_dirty_pages(self, node: Node) -> bool:
+        is_direct = self._has_direct_writes(node.node_id)
+        has_pages = node.node_id in self._handles.filled_node_ids if is_direct else node.size > 0
+        return has_pages and node.read_write_count > 0
+
+    def _write_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
+        reply = self._writes.table[Opcode.WRITE](node_id, arguments, thread_id)
+        is_writeback = kernel.WRITE_FLAGS.unpack_from(arguments)[0] & kernel.FUSE_WRITE_CACHE
+        if self._has_direct_writes(node_id) and not is_writeback:
+            if node_id in self._handles.filled_node_ids:  # A fault may have followed the kernel's own drop.
+                self._handles.invalidate_range(node_id, *kernel.WRITE_IN.unpack_from(arguments))
+            if kernel.WRITE_OPEN_FLAGS.unpack_from(arguments)[0] & os.O_DSYNC:  # The kernel sends no FSYNC.
+                self._writes.table[Opcode.FSYNC](node_id, arguments, thread_id)
+        return reply
+
+    def _mark_stale_range(self, node: Node, start: int, end: int) -> None:
+        """A page that was read before a direct write may be dirty. Its writeback must not undo that write."""
+        if node.node_id in self._handles.filled_node_ids:
+            node.stale_ranges = node.stale_ranges or []
+            set_range(node.stale_ranges, start, end, is_member=True)
 
     def _check_access(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         """Report what the kernel enforces: only a file with an execute bit can be run."""
@@ -120,15 +161,15 @@ class Operations:
         self._handles.add_handle(node_id)
         try:
             self._check_run()
-            is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
-            return kernel.OPEN_OUT.pack(*self._choose_handle(node_id, is_writable, thread_id))
+            handle = COUNTED_HANDLES[kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE]
+            return kernel.OPEN_OUT.pack(*self._choose_handle(node_id, handle, thread_id))
         except BaseException:
             self._handles.remove_handle(node_id)
             raise
 
-    def _choose_handle(self, node_id: int, is_writable: bool, thread_id: int) -> tuple[int, int]:
-        """Return the handle and its flags."""
-        if node_id not in self._nodes and not is_writable:
+    def _choose_handle(self, node_id: int, handle: int, thread_id: int) -> tuple[int, int]:
+        """Return the handle and its flags. `handle` is the one for a file that involves the overlay."""
+        if node_id not in self._nodes and handle == COUNTED_HANDLE:
             if not self._reads.handles_page_faults:
                 return 0, self._open_flags
             if thread_id in self._server_thread_ids:  # It is for readahead.
@@ -140,10 +181,10 @@ class Operations:
             if self._scans.start_scan(node_id, thread_id):
                 return SCANNING_HANDLE, CACHED_FLAGS
             return 0, self._open_flags
-        self._writes.open_file(node_id, is_writable)
-        # A direct write bypasses the pages of a shared mapping, whose writeback would then overwrite it.
-        flags = CACHED_FLAGS if is_writable or node_id >= FIRST_CREATED_NODE_ID else self._open_flags
-        return WRITABLE_HANDLE if is_writable else COUNTED_HANDLE, flags
+        self._writes.open_file(node_id, handle)
+        if handle == READ_WRITE_HANDLE:
+            self._handles.invalidate_attributes(node_id)  # They have the long lifetime.
+        return handle, CACHED_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         version = self._reader.version
@@ -167,8 +208,8 @@ class Operations:
         keeps_pages = node_id in self._handles.filled_node_ids and self.pushes.has_batch(node_id)
         if not self._handles.remove_handle(node_id, keeps_pages):
             self._scans.direct_files.pop(node_id, None)
-        if handle in (COUNTED_HANDLE, WRITABLE_HANDLE):
-            self._writes.release_file(node_id, handle == WRITABLE_HANDLE)
+        if node_id in self._nodes:
+            self._writes.release_file(node_id, handle)
         return b""
 
     def _forget_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:

@@ -7,6 +7,7 @@ pages that it lacks. Unlike FUSE_NOTIFY_STORE, that never replaces a page and ne
 import contextlib
 import os
 import socket
+import struct
 import threading
 import time
 from collections import deque
@@ -14,7 +15,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from pinch.common.errors import PinchError
-from pinch.common.system.linux import request_short_time_slice
+from pinch.common.system.linux import close_descriptors, request_short_time_slice, write_back_range
 from pinch.common.system.threads import try_start_thread
 from pinch.worker.mount.filesystem.page_budget import MAX_RANGE_BYTES, PageBudget
 from pinch.worker.mount.fuse.kernel import OperationError
@@ -25,6 +26,7 @@ CLONE_FILES = 0x400
 MAX_PATH_BYTES = 4096
 MAX_OPEN_FILE_COUNT = 256
 MAX_QUEUE_LENGTH = 8192
+OPEN_REQUEST = struct.Struct("<Q?")  # node ID, whether to write back its dirty pages; the path follows
 
 
 @dataclass(slots=True)
@@ -50,6 +52,7 @@ class Readahead:
         self._has_closing_thread = False
         self._lock = threading.Lock()  # Only its holder takes from the queue, and adds or removes files.
         self._opener: socket.socket | None = None
+        self._opener_lock = threading.Lock()
 
     def request_pages(self, node_id: int, start: int, end: int, thread_id: int = 0) -> None:
         """Make the kernel request the absent pages of a range that a process is about to touch.
@@ -62,6 +65,12 @@ class Readahead:
     def drop_pages(self, node_id: int, start: int, end: int) -> None:
         """The kernel keeps the pages that are dirty, or that a process has mapped. An `end` of 0 is EOF."""
         self.queue.append((node_id, start, end, os.POSIX_FADV_DONTNEED, 0))
+
+    def write_back_pages(self, node_id: int) -> None:
+        """Make the kernel send the dirty pages of the file's mappings. Unlike an invalidation, keep them."""
+        with self._threads.depend_on_requests():
+            if self.is_enabled and self._threads.thread_count > 1:
+                self._open_node(node_id, writes_back=True)
 
     def has_handle(self, node_id: int) -> bool:
         file = self._files.get(node_id)
@@ -107,20 +116,26 @@ class Readahead:
             self.budget.sweep_event.set()
             if len(self._files) >= 2 * MAX_OPEN_FILE_COUNT:
                 return None
-        path = self._get_path(node_id)  # That of a deleted file is empty.
-        file = OpenFile(self._open_path(b"%b/%b" % (self._directory, path)) if path else None)
-        self._files[node_id] = file
+        file = self._files[node_id] = OpenFile(self._open_node(node_id, writes_back=False))
         return file
 
-    def _open_path(self, path: bytes) -> int | None:
-        if self._opener is None:
-            opener, connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            if not try_start_thread(lambda: self._serve_opens(connection)):
-                return None
-            self._opener = opener
-        self._opener.send(path[:MAX_PATH_BYTES])
-        descriptors = socket.recv_fds(self._opener, 1, 1)[1]
-        return descriptors[0] if descriptors else None
+    def _open_node(self, node_id: int, writes_back: bool) -> int | None:
+        """Return a descriptor, unless `writes_back`. If a rename interferes, try the new path."""
+        with self._opener_lock:
+            if self._opener is None:
+                opener, connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
+                if not try_start_thread(lambda: self._serve_opens(connection)):
+                    return None
+                self._opener = opener
+            failed_path = b""  # Also the path of a deleted file.
+            while (path := self._get_path(node_id)) not in (failed_path, b""):
+                full_path = b"%b/%b" % (self._directory, path)
+                self._opener.send(OPEN_REQUEST.pack(node_id, writes_back) + full_path[:MAX_PATH_BYTES])
+                reply, descriptors, *_ = socket.recv_fds(self._opener, 1, 1)
+                if reply == b"\1":
+                    return descriptors[0] if descriptors else None
+                failed_path = path
+        return None
 
     def _serve_opens(self, connection: socket.socket) -> None:
         """Open paths in a thread with its own, nearly empty descriptor table.
@@ -129,16 +144,25 @@ class Readahead:
         """
         self._threads.thread_ids.add(threading.get_native_id())
         if not libc.unshare(CLONE_FILES):
-            os.closerange(0, connection.fileno())
-            os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-        while path := connection.recv(MAX_PATH_BYTES):
+            close_descriptors({connection.fileno()})
+        while request := connection.recv(OPEN_REQUEST.size + MAX_PATH_BYTES):
+            node_id, writes_back = OPEN_REQUEST.unpack_from(request)
+            descriptor = -1
             try:
-                descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+                descriptor = os.open(request[OPEN_REQUEST.size :], os.O_NOFOLLOW | os.O_NONBLOCK)
+                if (is_found := os.fstat(descriptor).st_ino == node_id) and writes_back:
+                    write_back_range(descriptor, 0, 0)
+                    os.fstatvfs(
+                        descriptor
+                    )  # Before Linux 6.16, the WRITEs are only queued. This follows them.
+                socket.send_fds(
+                    connection, [bytes([is_found])], [descriptor] * (is_found and not writes_back)
+                )
             except OSError:
                 connection.send(b"\0")
-            else:
-                socket.send_fds(connection, [b"\0"], [descriptor])
-                os.close(descriptor)
+            if descriptor >= 0:
+                with contextlib.suppress(OSError):  # The mount has been disconnected.
+                    os.close(descriptor)
 
     def _maintain_files(self) -> None:
         """Sweep the page budget, and close idle files. Only this thread closes a descriptor."""

@@ -20,6 +20,7 @@ from pinch.worker.mount.filesystem.writes import SCANNING_HANDLE, WriteOperation
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.kernel import FUSE_READ_LOCKOWNER, OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
+from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, set_range
 
 MIN_LARGE_READ_BYTES = 128 << 10
 MAX_DECLINED_RANGE_COUNT = 1024
@@ -46,6 +47,7 @@ class ReadOperation:
         self._files = files
         self._get_file = files.get_attributes
         self._threads = threads
+        self._filled_node_ids = handles.filled_node_ids
         self._faults = PageFaults(reader, writes, files, readahead)
         self.pushes = self._faults.pushes
         self.scans = Scans(reader, writes, files, threads, readahead, self.pushes, handles)
@@ -96,7 +98,7 @@ class ReadOperation:
         if not flags & FUSE_READ_LOCKOWNER:
             return self._read_pages(node_id, handle, offset, size, thread_id)
         if node_id in self._nodes:
-            return self._read_range(node_id, offset, size, thread_id, self._reader.read)
+            return self._read_range(node_id, offset, size, thread_id, self._reader.read, is_direct=True)
         file = self._get_file(node_id)
         self.scans.record_direct_read(node_id, offset, size)
         # Nothing else here waits, so a leader is the buffer's only user until its reply.
@@ -110,6 +112,8 @@ class ReadOperation:
         self, node_id: int, handle: int, offset: int, size: int, thread_id: int
     ) -> bytes | memoryview:
         """Answer a request of the page cache."""
+        if self.handles_page_faults and node_id < FIRST_CREATED_NODE_ID:
+            self._filled_node_ids.add(node_id)
         if thread_id in self._threads.thread_ids:
             return self._read_ahead(node_id, offset, size, thread_id, self._read_window_piece)
         read: ReadFile = self._reader.read
@@ -147,10 +151,12 @@ class ReadOperation:
         return self._read_range(node_id, offset, size, thread_id, self._reader.read)
 
     def _read_range(
-        self, node_id: int, offset: int, size: int, thread_id: int, read: ReadFile
+        self, node_id: int, offset: int, size: int, thread_id: int, read: ReadFile, is_direct: bool = False
     ) -> bytes | memoryview:
         if node_id not in self._nodes:
             return read(self._get_file(node_id), offset, size, thread_id)
         with self._writes.lock_overlay() as overlay:
-            pieces = overlay.read_pieces(self._nodes[node_id], offset, size)
+            pieces = overlay.read_pieces(node := self._nodes[node_id], offset, size)
+            if node.stale_ranges and not is_direct:
+                set_range(node.stale_ranges, offset, kernel.round_up_to_page(offset + size), is_member=False)
         return b"".join([piece if isinstance(piece, bytes) else read(*piece, thread_id) for piece in pieces])

@@ -14,6 +14,7 @@ from pinch.common.system.notices import print_notice
 from pinch.worker.mount.filesystem.attributes import get_version_ctime, pack_attributes_reply, pack_entry
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.kernel import Opcode, Operation, OperationError
+from pinch.worker.mount.overlay.nodes import Node, iterate_pieces
 from pinch.worker.mount.overlay.persistence import sync_node
 from pinch.worker.mount.overlay.tree import Overlay
 
@@ -21,6 +22,8 @@ from pinch.worker.mount.overlay.tree import Overlay
 COUNTED_HANDLE = 1
 WRITABLE_HANDLE = 2  # It also counts in `writer_counts`.
 SCANNING_HANDLE = 3  # It counts in neither.
+READ_WRITE_HANDLE = 4  # It counts in both, and in `read_write_count`.
+COUNTED_HANDLES = COUNTED_HANDLE, WRITABLE_HANDLE, READ_WRITE_HANDLE, COUNTED_HANDLE  # By access mode.
 # New files use the page cache, since their reads need no trace.
 CACHED_FLAGS = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
 
@@ -33,6 +36,8 @@ class WriteOperations:
         self.overlay = overlay
         self.is_closed = False  # The output directory is released, so the mount is read-only.
         self.writer_counts: Counter[int] = Counter()  # The positive ones, by node ID.
+        # It gets the range of each `write` call, under the lock.
+        self.on_write: Callable[[Node, int, int], None] = lambda node, start, end: None
         self._pass_lead = pass_lead
         self._on_failure = on_failure
         self._ctime_ns = get_version_ctime(overlay.version)
@@ -73,28 +78,33 @@ class WriteOperations:
         finally:
             self._lock.release()
 
-    def open_file(self, node_id: int, is_writable: bool) -> None:
+    def open_file(self, node_id: int, handle: int) -> None:
         with self.lock_overlay() as overlay:
-            if is_writable and self.is_closed:
+            if handle != COUNTED_HANDLE and self.is_closed:
                 raise OperationError(errno.EROFS)
-            overlay.get_node(node_id).open_count += 1
-            if is_writable:
-                self.writer_counts[node_id] += 1
+            self._count_handle(overlay.get_node(node_id), handle, 1)
 
     def list_writable_paths(self) -> set[str]:
         """Return the files that are open for writing, apart from deleted ones. Needs the lock."""
         nodes = (self.overlay.nodes[node_id] for node_id in self.writer_counts)
         return {os.fsdecode(node.path) for node in nodes if node.exists}
 
-    def release_file(self, node_id: int, is_writable: bool) -> None:
+    def release_file(self, node_id: int, handle: int) -> None:
+        """A handle from before the node was added is not counted, but may have opened its descriptor."""
         with self.lock_overlay() as overlay:
-            if is_writable:
-                self.writer_counts[node_id] -= 1
-                if not self.writer_counts[node_id]:
-                    del self.writer_counts[node_id]
-            node = overlay.nodes[node_id]
-            node.open_count -= 1
-            overlay.release_descriptor(node)
+            if node := overlay.nodes.get(node_id):
+                if handle in COUNTED_HANDLES:
+                    self._count_handle(node, handle, -1)
+                overlay.release_descriptor(node)
+
+    def _count_handle(self, node: Node, handle: int, increment: int) -> None:
+        node.open_count += increment
+        node.read_write_count += increment * (handle == READ_WRITE_HANDLE)
+        if handle != COUNTED_HANDLE:
+            self.writer_counts[node.node_id] += increment
+            if not self.writer_counts[node.node_id]:
+                del self.writer_counts[node.node_id]
+                node.stale_ranges = None  # A writeback keeps its handle open.
 
     def _serialize(self, operation: Operation) -> Operation:
         def run_operation(node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
@@ -109,10 +119,7 @@ class WriteOperations:
         flags, mode = kernel.CREATE_IN.unpack_from(arguments)
         name = bytes(arguments[kernel.CREATE_IN.size : -1])
         node = self.overlay.create_node(self.overlay.get_node(node_id), name, mode)
-        node.open_count += 1
-        if is_writable := flags & os.O_ACCMODE:
-            self.writer_counts[node.node_id] += 1
-        handle = WRITABLE_HANDLE if is_writable else COUNTED_HANDLE
+        self._count_handle(node, handle := COUNTED_HANDLES[flags & os.O_ACCMODE], 1)
         return pack_entry(node, self._ctime_ns) + kernel.OPEN_OUT.pack(handle, CACHED_FLAGS)
 
     def _create_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
@@ -165,7 +172,14 @@ class WriteOperations:
 
     def _write_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         offset, size = kernel.WRITE_IN.unpack_from(arguments)
-        self.overlay.write_file(self.overlay.nodes[node_id], offset, arguments[kernel.WRITE_IN.size :])
+        node, data = self.overlay.nodes[node_id], arguments[kernel.WRITE_IN.size :]
+        if not kernel.WRITE_FLAGS.unpack_from(arguments)[0] & kernel.FUSE_WRITE_CACHE:
+            self.overlay.write_file(node, offset, data)
+            self.on_write(node, offset, offset + size)
+        else:
+            for start, length, is_stale in iterate_pieces(node.stale_ranges or [], offset, offset + size):
+                if not is_stale:
+                    self.overlay.write_file(node, start, data[start - offset :][:length])
         return kernel.WRITE_OUT.pack(size)
 
     def _allocate_range(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:

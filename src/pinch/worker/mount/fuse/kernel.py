@@ -9,6 +9,7 @@ from enum import IntEnum
 
 MAJOR_VERSION = 7
 MINOR_VERSION = 39
+PINNING_MINOR_VERSION = 40  # That of Linux 6.9, the first whose direct I/O pins the caller's pages.
 MAX_NAME_BYTES = 255
 
 IN_HEADER = struct.Struct("<4xIQQ8xI4x")  # opcode, unique, node ID, thread ID
@@ -25,7 +26,7 @@ ATTRIBUTES_OUT = struct.Struct("<Q8x")  # lifetime; ATTRIBUTES follow
 OPEN_OUT = struct.Struct("<QI4x")  # handle, flags
 READ_IN = struct.Struct("<QQII")  # handle, offset, size, flags
 READ_REQUEST = struct.Struct(IN_HEADER.format + "8xQII")  # IN_HEADER, and READ_IN without the handle
-OPEN_IN = ACCESS_IN = struct.Struct("<I")  # flags
+OPEN_IN = ACCESS_IN = GETATTR_IN = struct.Struct("<I")  # flags
 FALLOCATE_IN = struct.Struct("<8xQQI4x")  # offset, length, mode
 HANDLE = NODE_ID = struct.Struct("<Q")
 CREATE_IN = struct.Struct("<II8x")  # flags, mode; the name follows
@@ -34,6 +35,7 @@ MKDIR_IN = struct.Struct("<I4x")  # mode; the name follows
 RENAME2_IN = struct.Struct("<QI4x")  # new parent's node ID, flags; both names follow
 WRITE_IN = struct.Struct("<8xQI20x")  # offset, size; the data follows
 WRITE_FLAGS = struct.Struct("<20xI")
+WRITE_OPEN_FLAGS = struct.Struct("<32xI")
 WRITE_OUT = struct.Struct("<I4x")  # size
 # valid fields, size, mtime in seconds and nanoseconds, mode, user, group
 SETATTR_IN = struct.Struct("<I12xQ16xq12xI4xI4xII")
@@ -64,6 +66,7 @@ FOPEN_NOFLUSH = 1 << 5
 
 RENAME_NOREPLACE = 1 << 0
 
+FUSE_GETATTR_FH = 1 << 0  # Set for the kernel's own checks of the size, and never for `stat`.
 FUSE_WRITE_CACHE = 1 << 0
 FUSE_READ_LOCKOWNER = 1 << 1  # Set for direct I/O, and never for the page cache.
 
@@ -81,9 +84,12 @@ def pack_notification(code: int, arguments: bytes) -> bytes:
     return OUT_HEADER.pack(OUT_HEADER.size + len(arguments), code, 0) + arguments
 
 
-def pack_invalidation(node_id: int) -> bytes:
-    """The kernel writes back the file's dirty pages, and drops all of its pages."""
-    return pack_notification(NOTIFY_INVALIDATE_INODE, INVALIDATE_INODE_OUT.pack(node_id, 0, 0))
+def pack_invalidation(node_id: int, offset: int = 0, length: int = 0) -> bytes:
+    """The kernel forgets the attributes, writes back the range's dirty pages, and drops all of its pages.
+
+    A `length` of 0 means up to EOF, and a negative `offset` means no pages.
+    """
+    return pack_notification(NOTIFY_INVALIDATE_INODE, INVALIDATE_INODE_OUT.pack(node_id, offset, length))
 
 
 def pack_store_header(node_id: int, length: int) -> bytes:

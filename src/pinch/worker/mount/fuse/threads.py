@@ -9,7 +9,7 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from pinch.common.system.linux import request_short_time_slice
 from pinch.common.system.threads import can_add_thread, try_start_thread
@@ -40,6 +40,7 @@ class LeaderPool:
         self._watched_calls: list[object] = []  # Whichever thread removes an item has the lead.
         self._has_new_call = threading.Event()
         self._has_watchdog = False
+        self._dependent_thread_ids: set[int] = set()
 
     def start_thread(self) -> bool:
         """Return False if a limit prevents it. Requests then wait for the existing threads."""
@@ -59,6 +60,18 @@ class LeaderPool:
         if self.state.is_leader:
             self.state.is_leader = False
             self._release_lead()
+
+    @contextlib.contextmanager
+    def depend_on_requests(self) -> Iterator[None]:
+        """Enclose a call that waits for other requests. A thread remains for them, even above the maximum."""
+        self.pass_lead()
+        self._dependent_thread_ids.add(thread_id := threading.get_native_id())
+        if len(self._dependent_thread_ids) + 1 >= self.thread_count:  # Readahead may block one more.
+            self.start_thread()
+        try:
+            yield
+        finally:
+            self._dependent_thread_ids.discard(thread_id)
 
     def run_watched(self, function: Callable[..., None], *arguments: object) -> None:
         """Call `function`, which seldom blocks, and pass the lead only if it does."""

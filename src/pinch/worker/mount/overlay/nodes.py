@@ -32,8 +32,10 @@ class Node:
         "mtime_ns",
         "node_id",
         "open_count",
+        "read_write_count",
         "size",
         "source",
+        "stale_ranges",
     )
 
     def __init__(self, node_id: int, mode: int, size: int, mtime_ns: int, source: File | None = None) -> None:
@@ -48,6 +50,9 @@ class Node:
         self.is_in_snapshot = False  # An earlier mount has stored its file, which must stay unchanged.
         self.descriptor: int | None = None
         self.open_count = 0
+        self.read_write_count = 0  # The open handles with O_RDWR, which a writable mapping needs.
+        # Like `inherited`: the ranges of direct writes that the page cache has not read since.
+        self.stale_ranges: list[int] | None = None
         # Ascending start and end offsets of the ranges that still come from `source`.
         self.inherited = [0, size] if source and size else []
         if self.is_directory:
@@ -92,18 +97,28 @@ class Node:
             self.is_at_source_path = False
 
     def remove_inherited_range(self, start: int, end: int) -> None:
-        first, last = bisect_left(self.inherited, start), bisect_right(self.inherited, end)
-        self.inherited[first:last] = [start] * (first % 2) + [end] * (last % 2)
+        set_range(self.inherited, start, end, is_member=False)
 
     def split_range(self, start: int, end: int) -> Iterator[tuple[int, int, bool]]:
         """Yield the offset and length of each piece of a range, and whether it is inherited."""
-        index = bisect_right(self.inherited, start)
-        while start < end:
-            stop = min(self.inherited[index], end) if index < len(self.inherited) else end
-            yield start, stop - start, bool(index % 2)
-            start, index = stop, index + 1
+        return iterate_pieces(self.inherited, start, end)
 
     def close_descriptor(self) -> None:
         descriptor, self.descriptor = self.descriptor, None
         if descriptor is not None:
             os.close(descriptor)
+
+
+def set_range(boundaries: list[int], start: int, end: int, is_member: bool) -> None:
+    """Add a range to, or remove it from, the ascending start and end offsets in `boundaries`."""
+    first, last = bisect_left(boundaries, start), bisect_right(boundaries, end)
+    boundaries[first:last] = [start] * (first % 2 != is_member) + [end] * (last % 2 != is_member)
+
+
+def iterate_pieces(boundaries: list[int], start: int, end: int) -> Iterator[tuple[int, int, bool]]:
+    """Yield the offset and length of each piece of a range, and whether `boundaries` contains it."""
+    index = bisect_right(boundaries, start)
+    while start < end:
+        stop = min(boundaries[index], end) if index < len(boundaries) else end
+        yield start, stop - start, bool(index % 2)
+        start, index = stop, index + 1
