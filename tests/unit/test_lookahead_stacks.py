@@ -145,7 +145,7 @@ def test_files_that_are_each_read_at_another_position_are_forecast_whole(without
         for subject in [f"sub-{number:03}" for number in range(40) if number % 7 != 5]:
             read(random.randrange(2_500_000), 1_300_000, f"{subject}/rest.eeg")
     """
-    assert run_loop(loop, FILE_SIZES).miss_count <= 6
+    assert run_loop(loop, FILE_SIZES).miss_count <= 4
 
 
 def test_deep_paths_that_a_pool_draws_with_replacement_are_forecast():

@@ -120,8 +120,9 @@ class FileSpace(Space):
         cells = list(itertools.chain.from_iterable(groups))
         found = zip(cells, self.find_files(cells), strict=True)
         paths = {cell: (file.path.decode(PATH_ENCODING), file) for cell, file in found if file}
-        models = list(self.model_files)  # The last may still be read.
-        model_ranges, companions = list_ranges(models[:-1] or models), self._recent_files.list_companions()
+        models = list(self.model_files)
+        model_ranges = list_ranges(models[:-1], models[-1]) if len(models) > 1 else list_ranges(models)
+        companions = self._recent_files.list_companions()
         steps = [
             dict(
                 itertools.chain.from_iterable(

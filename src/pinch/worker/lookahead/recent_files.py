@@ -31,8 +31,11 @@ class FileReads:
     blocks: set[int] = field(default_factory=set)
 
 
-def list_ranges(files: Iterable[FileReads]) -> Ranges:
-    """Return what most of `files` had read, or the whole file if they had each read another large part."""
+def list_ranges(files: Iterable[FileReads], current_file: FileReads | None = None) -> Ranges:
+    """Return what most of `files` had read, or the whole file if they had each read another large part.
+
+    current_file may still be read, so only its reads outside the common blocks are evidence.
+    """
     files = list(files)
     indexes = sorted(
         index
@@ -40,9 +43,12 @@ def list_ranges(files: Iterable[FileReads]) -> Ranges:
         if 2 * sum(index in file.blocks for file in files) > len(files)
     )
     shares = sorted(len(file.blocks) * BLOCK_BYTES / max(file.size, 1) for file in files)
-    is_irregular = 2 * sum(
-        4 * len(file.blocks.difference(indexes)) > len(file.blocks) for file in files
-    ) >= len(files)
+
+    def is_different(file: FileReads) -> bool:
+        return 4 * len(file.blocks.difference(indexes)) > len(file.blocks)
+
+    compared_files = [*files, current_file] if current_file and is_different(current_file) else files
+    is_irregular = 2 * sum(map(is_different, compared_files)) >= len(compared_files)
     if not files or shares[len(shares) // 2] >= (MIN_IRREGULAR_SHARE if is_irregular else 1 / 2):
         return [(0, WHOLE_FILE)]
     runs = [list(run) for _, run in itertools.groupby(enumerate(indexes), lambda item: item[1] - item[0])]
