@@ -19,6 +19,8 @@ from pinch.worker.lookahead.files import FileFinder
 from pinch.worker.lookahead.processes import RunProcesses
 
 MISS_SECONDS = 0.02
+SEARCH_STEP_SECONDS = 0.001  # About twice the measured mean.
+MAX_SLICE_COUNT = 100  # After each read.
 GRID_SHAPE, CHUNK_SHAPE = (4096, 2048, 1024), (64, 64, 32)
 GRID = GridTarget(
     "volume.h5",
@@ -75,6 +77,22 @@ class Pages:
         return [self._pages[chunk] for chunk in chunks]
 
 
+class SearchClock:
+    """Charges a fixed time for each step of a search, so that the machine's speed decides no result."""
+
+    def __init__(self):
+        self._seconds, self._call_count = 0.0, 0
+
+    def start_slice(self):
+        self._call_count = 0
+
+    def get_seconds(self):
+        self._call_count += 1
+        if self._call_count > 2:  # A slice without a search reads the clock at its start and at its end.
+            self._seconds += SEARCH_STEP_SECONDS
+        return self._seconds
+
+
 class Outcome(NamedTuple):
     read_count: int
     miss_count: int
@@ -91,8 +109,8 @@ def run_loop(source, file_sizes=None, locate_reads=lambda reads: [], list_file_c
     """A read misses unless each of its blocks has been read before, or is in a current forecast."""
     sizes = {"signal.bin": 1 << 30, "volume.h5": 1 << 32} | (file_sizes or {})
     pages = Pages(sizes)
-    # Its clock stands still, so that the machine's speed does not decide how far a search gets.
-    lookahead = Lookahead(RunProcesses(os.getpid()), pages, list_file_columns, get_cpu_seconds=float)
+    clock = SearchClock()
+    lookahead = Lookahead(RunProcesses(os.getpid()), pages, list_file_columns, clock.get_seconds)
     finder = FileFinder(pages)
     read_blocks, forecast_blocks, read_count, miss_count = set(), set(), 0, 0
     forecasts = {}
@@ -120,7 +138,8 @@ def run_loop(source, file_sizes=None, locate_reads=lambda reads: [], list_file_c
             )
             reads = lookahead.filter_reads([read])
             lookahead.add_reads(reads, locate_cells(reads) if cell else locate_reads(reads), MISS_SECONDS)
-            while True:
+            for _ in range(MAX_SLICE_COUNT):
+                clock.start_slice()
                 lookahead.advance_search()
                 for forecast in lookahead.iterate_forecasts():
                     for forecast_id in forecast.replaced_ids:
