@@ -13,7 +13,8 @@ replica as unreachable, an admission without its traces, a failed disk, or a com
 `tests/conftest.py` sets 5, and 1 for `tests/faults`, whose timing is therefore the product's. The factor is read at each use, since a pytest process runs both kinds.
 
 It scales only timeouts whose expiry takes a slow node for a failed one: the store's operations, peer requests and directory lock, etcd's gateway, probes of replicas and
-storage nodes, the status request, the push of a revocation, the trace search, live trace forwarding, the rollback check, a restore's checkpoints, and the disk monitor.
+storage nodes, the status request, the push of a revocation, the trace search, live trace forwarding, the rollback check, a restore's checkpoints, the disk monitor,
+the delay after which a publisher bypasses a node, and the threshold of a slow node. `tests/faults` has a shared cluster of its own, with the factor 1.
 
 It does not scale leases, tickets and deadlines, on which guarantees depend; hedge delays, which change no result; or `failure_timeout_seconds`, which tests set themselves.
 Nor does it scale etcd's election timeout, or the 5 s after which a cache node is not listed as live.

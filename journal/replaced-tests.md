@@ -88,3 +88,16 @@ These tests are weaker:
 | A saturated agent at 150 MB/s may start one fetch process, instead of none | By design. New cases require none at 20 MB/s, at 70% of a core, and while no reader waits |
 | Demand may bypass a slow cache node, and prefetch does so only after a response has delayed a reader | By design. The replacement checks both, and the recovery |
 | The test of a slow demand read has one user on a simulated disk, instead of two with threads | `test_users_get_equal_shares` has two users. It checks their shares, not an exact order |
+
+## Restored after an audit of 9fa215b to 2fda4512
+
+A model that had written none of the changes compared the tests of both commits.
+
+| Test | How it had become looser | Now |
+|---|---|---|
+| `test_files_that_are_each_read_at_another_position_are_forecast_whole` | 6 misses instead of 4, in e6f861b4 | 4. That commit had ignored the file that is still being read, although its reads outside the common blocks are evidence |
+| `test_lab_at_peak_checks_outputs_under_a_fault` | Timeouts of factor 5 | The product's |
+| Fault tests with the shared cluster | Nodes with factor 5 | A shared cluster with factor 1 |
+| The publisher's bypass and the slow-node threshold | Scaled in all tests without faults | `test_concurrent_publishes_bypass_no_healthy_node` has the product's |
+| The follower of a live trace; h5dump's rerun | Lookahead off; a delay of 2 s | Both also run with the defaults, with bounds on prefetched reads or misses, and on bytes |
+| Lookahead's `run_loop` | A stopped clock, and any number of slices | 1 ms for each step of a search, and 100 slices. No bound on misses had to change |

@@ -1,13 +1,14 @@
 """A publish goes on without a node that only the publisher finds slow or unreachable."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import HttpClient
 from tests.support.faults import count_replicas, list_chunks, wait_for_exactly_two_replicas
-from tests.support.trees import create_random_files
+from tests.support.trees import create_random_files, write_tree
 
 FILES = create_random_files(100, 5000, 0)
 
@@ -40,6 +41,16 @@ def test_publish_bypasses_a_node_and_survives_the_loss_of_another(create_cluster
     cluster.wait_until_healthy()
     wait_for_exactly_two_replicas(cluster, version, chunks)
     assert count_replicas(cluster, version, chunks, ["storage-0"]) == {1, 2}
+
+
+def test_concurrent_publishes_bypass_no_healthy_node(create_cluster, tmp_path):
+    cluster = create_cluster(4)
+    sources = [write_tree(tmp_path / str(seed), create_random_files(400, 200_000, seed)) for seed in range(3)]
+    with ThreadPoolExecutor(len(sources)) as executor:
+        list(executor.map(lambda path: cluster.run_pinch("publish", path, f"study{path.name}"), sources))
+    assert "is avoided" not in (cluster.directory / "logs/metadata-0.log").read_text()
+    status = cluster.run_pinch("cluster", "status").stdout
+    assert "bypass" not in status and "slow" not in status
 
 
 def test_node_without_a_substitute_is_not_bypassed(create_cluster, monkeypatch):

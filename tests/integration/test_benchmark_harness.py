@@ -151,6 +151,7 @@ def test_main_job_ends_with_the_account_and_the_totals(data_directory, tmp_path)
 
 @requires_cgroup
 @requires_link
+@pytest.mark.node_fault
 def test_lab_at_peak_checks_outputs_under_a_fault(data_directory, tmp_path):
     output = run_module(
         "benchmarks.scale.local",

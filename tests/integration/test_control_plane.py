@@ -7,6 +7,7 @@ import sys
 import threading
 
 import msgspec
+import pytest
 
 from pinch.model.live_trace import LiveReply, LiveRequest, LiveUpload
 from pinch.model.protocol import TraceQuery, TraceSummary, TraceUpload
@@ -29,8 +30,12 @@ ANALYSIS = f"""
 """
 
 
-def test_a_follower_replays_the_trace_of_a_run_that_has_not_ended(create_cluster, tmp_path, monkeypatch):
-    monkeypatch.setenv("PINCH_LOOKAHEAD", "off")  # It would find the list of names, and race the replay.
+@pytest.mark.parametrize("has_lookahead", [False, True])
+def test_a_follower_replays_the_trace_of_a_run_that_has_not_ended(
+    create_cluster, tmp_path, monkeypatch, has_lookahead
+):
+    if not has_lookahead:  # By default it finds the list of names, and may predict a read before the replay.
+        monkeypatch.setenv("PINCH_LOOKAHEAD", "off")
     cluster = create_cluster(2, embedded_metadata=False)
     label = cluster.publish_files(
         dict.fromkeys(map(str, range(1000)), random.Random(0).randbytes(20_000))
@@ -50,7 +55,9 @@ def test_a_follower_replays_the_trace_of_a_run_that_has_not_ended(create_cluster
             wait_until(has_all_reads, f"the live trace on {address}")
     follower = Analysis(cluster, label, ANALYSIS, tmp_path / "follower", options, [label]).finish()
     assert follower.stdout == leader.finish().stdout
-    assert follower.report["predictors"]["replay"]["used_blocks"] >= READ_COUNT // 2
+    used_counts = {name: item["used_blocks"] for name, item in follower.report["predictors"].items()}
+    assert used_counts["replay"] + used_counts.get("lookahead", 0) >= READ_COUNT // 2
+    assert follower.report["bytes_fetched"] < 2 * follower.report["distinct_bytes_read"]
 
 
 def test_only_a_few_of_many_identical_traces_are_stored(cluster):

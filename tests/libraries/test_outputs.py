@@ -63,3 +63,15 @@ def test_h5dump_reads_by_path_and_its_rerun_is_prefetched(cluster, study, study_
         assert result.stdout.splitlines()[1:] == expected.splitlines()[1:]  # The first line has the path.
     assert len(expected.splitlines()) > 600
     assert json.loads((tmp_path / "report.json").read_text())["predictors"]["replay"]["used_blocks"] > 0
+
+
+@pytest.mark.low_load
+def test_h5dump_that_starts_before_its_trace_arrives_has_few_misses(
+    cluster, study, study_directory, tmp_path
+):
+    command = ["h5dump", "--dataset", "acquisition/signal/data", "--stride", "100,1", "--count", "500,8"]
+    for _ in range(2):
+        run_command(cluster, [*command, "{data}/session-1.nwb"], tmp_path, study, ["--report", "report.json"])
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert report["miss_count"] <= 12  # Of 19 blocks.
+        assert report["bytes_fetched"] < 1.1 * (study_directory / "session-1.nwb").stat().st_size
