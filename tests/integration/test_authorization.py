@@ -48,6 +48,7 @@ ENDPOINTS = {
         ("GET", "/v1/revocations", {"node"}),
         ("GET", "/v1/audit/fingerprints", {"node"}),
         ("GET", "/v1/audit/digests/{dataset_id}?start=0&stop=1", {"node"}),
+        ("GET", "/v1/audit/incarnations/{dataset_id}", {"node"}),
         ("POST", "/v1/audit/repairs", {"node"}),
         ("POST", "/v1/audit/hashes/{dataset_id}", {"node"}),
     ],

@@ -170,8 +170,11 @@ def create_auditor(catalog, before_listing):
     async def load_pages(dataset_id, references):
         return dict.fromkeys(references, b"not a page")
 
-    manifests = SimpleNamespace(load_pages=load_pages)
-    return Auditor(catalog, EpochFence(catalog.read_placement), manifests, EmptyNodes(before_listing))
+    async def fetch_incarnations(dataset_id, members):
+        return {member.name: "first" for member in (await catalog.read_placement()).members}
+
+    manifests, nodes = SimpleNamespace(load_pages=load_pages), EmptyNodes(before_listing)
+    return Auditor(catalog, EpochFence(catalog.read_placement), manifests, nodes, nodes, fetch_incarnations)
 
 
 async def test_version_that_is_deleted_during_an_audit_is_not_damaged(store):  # noqa: F811
@@ -264,7 +267,7 @@ async def test_append_outlasts_two_restarts_during_its_audit():
     send_request = AsyncMock(side_effect=map(msgspec.msgpack.encode, statuses))
     metadata = SimpleNamespace(addresses=["replica"], send_request=send_request)
     base = SimpleNamespace(dataset_name="study", number=1, label="study@1")
-    assert await wait_for_inherited_chunks(metadata, base, lambda path: True, 0) == 7
+    assert (await wait_for_inherited_chunks(metadata, base, lambda path: True, 0)).epoch == 7
 
 
 async def test_audit_of_a_catalog_without_a_placement_has_no_result(store):  # noqa: F811

@@ -8,20 +8,31 @@ from aiohttp.test_utils import make_mocked_request
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import decode_message
+from pinch.common.transport.status import ConflictError
+from pinch.model.membership import add_nodes
 from pinch.model.messages import ChunkDamage, ReplicationStatus
-from pinch.model.ownership import Placement
+from pinch.model.ownership import Member, Placement
 from pinch.server.metadata import replication_endpoints
 from pinch.server.metadata.auditor import DatasetAudit
 from pinch.tools.publisher import inherited
 
+PLACEMENT = add_nodes(Placement(), [Member(name, f"{name}:1", name, True) for name in "ab"])
 
-def create_endpoints(monkeypatch, heartbeats, update_dataset):
+
+def create_endpoints(monkeypatch, incarnations, update_dataset):
+    """Only the nodes in `incarnations` answer."""
     monkeypatch.setattr(replication_endpoints, "get_claims", Mock())
     return replication_endpoints.ReplicationEndpoints(
         Mock(load_dataset=AsyncMock(return_value=Mock())),
-        Mock(refresh_placement=AsyncMock(return_value=Placement())),
-        Mock(probe_nodes=AsyncMock(return_value=heartbeats)),
-        Mock(update_dataset=AsyncMock(side_effect=update_dataset)),
+        Mock(refresh_placement=AsyncMock(return_value=PLACEMENT), placement=PLACEMENT),
+        Mock(
+            probe_nodes=AsyncMock(),
+            fetch_incarnations=AsyncMock(return_value=incarnations),
+            is_answering=incarnations.__contains__,
+            heartbeats={},
+            latest_heartbeats={},
+        ),
+        Mock(update_dataset=AsyncMock(side_effect=update_dataset), get_damage_time=Mock(return_value=0)),
     )
 
 
@@ -33,23 +44,33 @@ async def fetch_status(endpoints, max_audit_age_ms):
 
 @pytest.mark.parametrize("is_complete", [False, True])
 async def test_audit_without_damage_is_current_only_if_it_is_complete(monkeypatch, is_complete):
-    endpoints = create_endpoints(monkeypatch, {}, lambda *_: DatasetAudit(time.monotonic(), {}, is_complete))
+    endpoints = create_endpoints(
+        monkeypatch, {"a": "1", "b": "1"}, lambda *_: DatasetAudit(time.monotonic(), {}, is_complete)
+    )
     status = await fetch_status(endpoints, 0)
     assert (status.is_audit_current, status.is_audit_running) == (is_complete, False)
 
 
-@pytest.mark.parametrize("later_heartbeats", [{}, {"node": Mock(damaged_groups=[3, 4])}])
-async def test_audit_is_outdated_by_the_loss_of_a_node_or_its_files(monkeypatch, later_heartbeats):
+@pytest.mark.parametrize(
+    ("later_incarnations", "error_type"),
+    [({"a": "1"}, UnavailableError), ({"a": "1", "b": "2"}, ConflictError)],
+)
+async def test_audit_is_outdated_by_the_loss_of_a_node_or_its_files(
+    monkeypatch, later_incarnations, error_type
+):
     audit = None
-    heartbeats = {"node": Mock(damaged_groups=[3])}
-    endpoints = create_endpoints(monkeypatch, heartbeats, lambda *_: audit or DatasetAudit())
+    incarnations = {"a": "1", "b": "1"}
+    endpoints = create_endpoints(monkeypatch, incarnations, lambda *_: audit or DatasetAudit())
     assert (await fetch_status(endpoints, 0)).is_audit_running
-    audit = DatasetAudit(time.monotonic(), {}, True)
-    assert (await fetch_status(endpoints, 3_600_000)).is_audit_current
-    heartbeats.clear()
-    heartbeats.update(later_heartbeats)
+    audit = DatasetAudit(time.monotonic(), {}, True, damaged_groups={3}, incarnations=incarnations.copy())
     status = await fetch_status(endpoints, 3_600_000)
-    assert status.is_audit_running and not status.is_audit_current
+    assert status.is_audit_current
+    await endpoints.check_copies("", status.incarnations, 1)
+    incarnations.clear()
+    incarnations.update(later_incarnations)
+    assert not (await fetch_status(endpoints, 3_600_000)).is_audit_current
+    with pytest.raises(error_type):
+        await endpoints.check_copies("", status.incarnations, 1)
 
 
 async def wait_for_audits(monkeypatch, outcomes):
@@ -68,7 +89,7 @@ async def wait_for_audits(monkeypatch, outcomes):
     monkeypatch.setattr(inherited, "POLL_INTERVAL_SECONDS", 0)
     monkeypatch.setattr(inherited, "decode_message", lambda status, _: status)
     metadata = Mock(send_request=send_request, addresses=["replica"])
-    return await inherited.wait_for_inherited_chunks(metadata, Mock(), lambda path: True, 25)
+    return (await inherited.wait_for_inherited_chunks(metadata, Mock(), lambda path: True, 25)).epoch
 
 
 async def test_long_audit_between_two_restarts_does_not_use_the_timeout(monkeypatch):

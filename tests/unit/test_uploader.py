@@ -10,7 +10,7 @@ from pinch.common.errors import UnavailableError
 from pinch.common.transport.status import StaleEpochError
 from pinch.model.digest import create_chunk_reference
 from pinch.model.membership import add_nodes
-from pinch.model.messages import Chunk
+from pinch.model.messages import Chunk, ConfirmationResult
 from pinch.model.ownership import Member, Placement
 from pinch.tools.publisher.uploader import Uploader
 from tests.support.waiting import TIMEOUT_SECONDS
@@ -36,7 +36,7 @@ class FakeCluster:
         if query["epoch"] < self._final_epoch:
             await asyncio.sleep(0.02)
             raise StaleEpochError("stale")
-        return msgspec.msgpack.encode([])
+        return msgspec.msgpack.encode(ConfirmationResult([], "first"))
 
     def create_uploader(self, timeout_seconds):
         registration = SimpleNamespace(placement=PLACEMENT, capability="", dataset_id="ab" * 16)

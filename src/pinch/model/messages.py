@@ -39,6 +39,15 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 Chunks = Annotated[list[Chunk], msgspec.Meta(max_length=MAX_BATCH_CHUNK_COUNT)]
 
 
+Incarnations = dict[Name, str]
+"""By node name, for one dataset. A node's value changes whenever it may have lost one of those chunks."""
+
+
+class ConfirmationResult(msgspec.Struct, frozen=True, array_like=True):
+    missing: list[ChunkReference]
+    incarnation: str  # From before the node examined the files.
+
+
 class VerificationResult(msgspec.Struct, frozen=True):
     """The requested chunks of which the node has no valid copy."""
 
@@ -194,6 +203,8 @@ class ReplicationStatus(msgspec.Struct, frozen=True):
     error: str = ""  # Why the manifest is unreadable.
     encoded_paths: dict[str, bytes] = {}  # Of those in `lost` and `single_copy` that are not UTF-8.
     max_path_count: int = MAX_DAMAGED_PATH_COUNT  # A list of so many paths may be incomplete.
+    incarnations: Incarnations = {}  # Of all live holders, from before the audit.
+    has_later_damage: bool = False  # The audit has found damage in a version with a higher number.
 
 
 class SlowNode(msgspec.Struct, frozen=True):
@@ -244,7 +255,8 @@ class CommitRequest(msgspec.Struct, frozen=True):
     message: Annotated[str, msgspec.Meta(max_length=MAX_MESSAGE_CHARACTERS)] = ""
     author: str = ""  # The replica sets it.
     seal: Seal | None = None  # The version has that batch of the study's results.
-    confirmation_age_seconds: float = 0  # Since the publisher last confirmed all chunks, inherited ones too.
+    confirmation_age_seconds: float = 0  # The publisher is unaware of what audits have found since then.
+    incarnations: Incarnations = {}  # Of the nodes whose copies the confirmation and the audit have counted.
 
 
 class AttemptEnd(msgspec.Struct, frozen=True):

@@ -74,6 +74,14 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
         return {member.name: index for index, member in enumerate(self.members)}
 
     @cached_property
+    def live_holders(self) -> dict[str, Member]:
+        """By name."""
+        holders = (
+            self.members[index] for index in {index for group in self.groups for index in group.holders}
+        )
+        return {member.name: member for member in holders if member.is_live}
+
+    @cached_property
     def migrating_groups(self) -> set[int]:
         return {index for index, group in enumerate(self.groups) if group.sources and not group.is_deferred}
 

@@ -111,13 +111,18 @@ class _Mutation:
         """`deadline` is the monotonic time at which the client gives up."""
         self.unanswered_count = 0  # Of the attempts that a replica may have executed.
         self._http = http
-        self._deadline = deadline
+        self._started_at, self._deadline = time.monotonic(), deadline
 
     async def send_attempt(
         self, address: str, method: str, path: str, message: Any, query: Mapping[str, str | int]
     ) -> bytes:
         clock_milliseconds = decode_message(await self._http.send_request(address, "GET", "/v1/clock"), int)
-        query = {**query, "deadline": clock_milliseconds + int(1000 * (self._deadline - time.monotonic()))}
+        times = {"started_at": self._started_at, "deadline": self._deadline}  # Sent on the replica's clock.
+        now = time.monotonic()
+        query = {
+            **query,
+            **{key: clock_milliseconds + int(1000 * (item - now)) for key, item in times.items()},
+        }
         self.unanswered_count += 1
         try:
             return await self._http.send_request(address, method, path, message, query=query)

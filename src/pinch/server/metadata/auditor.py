@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from types import MappingProxyType
@@ -26,10 +26,10 @@ from pinch.common.transport.tasks import (
     run_for_each,
 )
 from pinch.model.digest import DIGEST_PREFIX_BYTES
-from pinch.model.messages import AuditReport, Inspection
+from pinch.model.messages import AuditReport, Incarnations, Inspection
 from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
 from pinch.model.protocol import Version
-from pinch.server.metadata.audit_client import AuditClient, Fingerprints, get_group_indexes, list_live_holders
+from pinch.server.metadata.audit_client import AuditClient, Fingerprints, get_group_indexes
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
 from pinch.server.metadata.dataset_audit import CopyCounts, DamagedVersion, DatasetIndex
 from pinch.server.metadata.manifests import ManifestStore
@@ -53,6 +53,7 @@ class DatasetAudit(NamedTuple):
     is_complete: bool = False  # Every live holder has answered.
     hashed_since: float = -math.inf  # Monotonic. The nodes have hashed all of the dataset's files since then.
     damaged_groups: frozenset[int] = frozenset()  # Those of the chunks with fewer than two files.
+    incarnations: Mapping[str, str] = MappingProxyType({})  # From before the versions were read.
 
 
 @dataclass
@@ -75,7 +76,9 @@ class _DatasetState:
     lost_prefixes: Prefixes = field(default_factory=lambda: np.empty(0, np.uint64))
     single_copy_count: int = 0
     missing_third_copy_count: int = 0
-    damaged_at: float = -math.inf  # Monotonic: when an audit last found more damage than the one before.
+    # Of the last complete audit: lost_prefixes and single_copy_count.
+    certain_damage: tuple[Prefixes, int] = field(default_factory=lambda: (np.empty(0, np.uint64), 0))
+    damaged_at: float = -math.inf  # Monotonic: when certain_damage last grew.
     repairs: dict[Member, list[bytes]] = field(default_factory=dict)  # A digest prefix for each group.
     repair_time: float = math.inf
     damaged_groups: frozenset[int] = frozenset()
@@ -85,13 +88,22 @@ class _DatasetState:
 
 class Auditor:
     def __init__(
-        self, catalog: Catalog, fence: EpochFence, manifests: ManifestStore, client: AuditClient
+        self,
+        catalog: Catalog,
+        fence: EpochFence,
+        manifests: ManifestStore,
+        client: AuditClient,
+        publisher_client: AuditClient,
+        fetch_incarnations: Callable[[str, Iterable[Member]], Awaitable[Incarnations]],
     ) -> None:
+        """Unlike `client`, publisher_client waits for a node that answers late."""
         self.report: AuditReport | None = None  # Of the last audit.
         self._catalog = catalog
         self._fence = fence
         self._manifests = manifests
         self._client = client
+        self._publisher_client = publisher_client
+        self._fetch_incarnations = fetch_incarnations
         self._states: dict[str, _DatasetState] = {}  # By dataset ID.
         self._refresh_report = CoalescedCall(self._try_audit)
         self._failures = FailureLog("the audit")
@@ -147,6 +159,11 @@ class Auditor:
         """Return the monotonic time at which an audit last found new damage in the dataset."""
         return self._states[dataset_id].damaged_at if dataset_id in self._states else -math.inf
 
+    def discard_results(self, dataset_id: str) -> None:
+        """The publishers that poll then wait for a new audit."""
+        for request in self._states[dataset_id].requests.values() if dataset_id in self._states else ():
+            request.result = DatasetAudit()
+
     def _get_state(self, dataset: DatasetSnapshot) -> _DatasetState:
         if (dataset_id := dataset.record.dataset_id) not in self._states:
             self._states[dataset_id] = _DatasetState(
@@ -157,17 +174,19 @@ class Auditor:
     async def _audit_for_publisher(
         self, dataset: DatasetSnapshot, request: _RequestedAudit, hashed_since: float
     ) -> None:
-        hash_times = None
+        dataset_id, hash_times = dataset.record.dataset_id, None
         if hashed_since > -math.inf:
             placement = await self._refresh_placement()
-            hash_times = await self._client.hash_files(dataset.record.dataset_id, placement, hashed_since)
+            hash_times = await self._publisher_client.hash_files(dataset_id, placement, hashed_since)
         started_at = time.monotonic()  # The hashing may have taken hours, which outdates `dataset`.
+        incarnations = await self._fetch_incarnations(dataset_id, self._fence.placement.live_holders.values())
+        names = incarnations.keys() if hash_times is None else incarnations.keys() & hash_times.keys()
         dataset = await self._catalog.load_dataset(dataset.name)
-        results = await self._audit_datasets([dataset], Inspection.STATUS, started_at, True, hash_times)
+        results = await self._audit_datasets([dataset], Inspection.STATUS, started_at, names)
         if audit := results.get(dataset.name):
             if hash_times is not None:
                 audit = audit._replace(hashed_since=min(hash_times.values(), default=math.inf))
-            request.result = audit
+            request.result = audit._replace(incarnations=incarnations)
 
     async def _try_audit(self) -> None:
         try:
@@ -223,13 +242,14 @@ class Auditor:
         datasets: list[DatasetSnapshot],
         inspection: Inspection,
         started_at: float,
-        is_for_publisher: bool = False,
-        hashed_names: Collection[str] | None = None,
+        prepared_names: Collection[str] | None = None,
     ) -> dict[str, DatasetAudit]:
         """Return the results by name, except of a dataset for which a later snapshot has been audited.
 
-        With hashed_names, the audit is complete only if that has every live holder.
+        A publisher's audit has prepared_names, and is complete only if that has every live holder.
         """
+        is_for_publisher = prepared_names is not None
+        client = self._publisher_client if is_for_publisher else self._client
         results: dict[str, DatasetAudit] = {}
 
         async def audit_dataset(dataset: DatasetSnapshot) -> None:
@@ -237,13 +257,16 @@ class Auditor:
             async with state.lock:
                 if dataset.revision >= state.revision or started_at >= state.started_at:
                     state.started_at = max(state.started_at, started_at)
-                    listed_count = await self._update_state(state, dataset, fingerprints, layout_epoch)
+                    listed_count = await self._update_state(
+                        client, state, dataset, fingerprints, layout_epoch
+                    )
                     is_complete = state.is_complete and fingerprints.is_complete
-                    if not is_for_publisher:  # Publishers do not postpone the cluster's audit.
+                    if is_complete:  # The files of a silent node are not lost.
+                        self._record_certain_damage(dataset.record.dataset_id, state)
+                    if prepared_names is None:  # Publishers do not postpone the cluster's audit.
                         self._next_listing_time += listed_count / LISTED_FILES_PER_SECOND
-                    if hashed_names is not None:
-                        holders = (placement.members[index] for index in list_live_holders(placement))
-                        is_complete &= all(holder.name in hashed_names for holder in holders)
+                    else:
+                        is_complete &= all(name in prepared_names for name in placement.live_holders)
                     results[dataset.name] = DatasetAudit(
                         started_at, state.damage, is_complete, damaged_groups=state.damaged_groups
                     )
@@ -255,7 +278,7 @@ class Auditor:
         for _ in range(MAX_ATTEMPT_COUNT):
             layout_epoch = self._layout.epoch
             dataset_id = datasets[0].record.dataset_id if is_for_publisher else None
-            fingerprints = await self._client.fetch_fingerprints(placement, inspection, dataset_id)
+            fingerprints = await client.fetch_fingerprints(placement, inspection, dataset_id)
             await run_for_each(audit_dataset, datasets, DATASET_CONCURRENCY)
             # After a change of the placement, the listed nodes may have handed their chunks off.
             datasets = [dataset for dataset in datasets if len(self._get_state(dataset).lost_prefixes)]
@@ -266,6 +289,15 @@ class Auditor:
                 break
         return results
 
+    def _record_certain_damage(self, dataset_id: str, state: _DatasetState) -> None:
+        lost_prefixes, single_copy_count = state.certain_damage
+        state.certain_damage = state.lost_prefixes, state.single_copy_count
+        if state.single_copy_count > single_copy_count or (
+            len(state.lost_prefixes) and not np.isin(state.lost_prefixes, lost_prefixes).all()
+        ):
+            state.damaged_at = time.monotonic()
+            self.discard_results(dataset_id)
+
     async def _refresh_placement(self) -> Placement:
         await self._fence.refresh_placement()
         placement = self._fence.placement
@@ -274,7 +306,12 @@ class Auditor:
         return placement
 
     async def _update_state(
-        self, state: _DatasetState, dataset: DatasetSnapshot, fingerprints: Fingerprints, layout_epoch: int
+        self,
+        client: AuditClient,
+        state: _DatasetState,
+        dataset: DatasetSnapshot,
+        fingerprints: Fingerprints,
+        layout_epoch: int,
     ) -> int:
         """Return the number of files that were listed."""
         dataset_id, versions = dataset.record.dataset_id, [item.version for item in dataset.versions.values()]
@@ -283,7 +320,7 @@ class Auditor:
             return 0
         state.revision, state.inputs = dataset.revision, None
         await state.index.update_versions(versions)
-        counts, state.is_complete = await self._client.count_copies(dataset_id, state.index, fingerprints)
+        counts, state.is_complete = await client.count_copies(dataset_id, state.index, fingerprints)
         await self._record_counts(state, dataset_id, versions, fingerprints.placement, counts)
         if state.is_complete and not any(row.summary.error for row in state.damage.values()):
             state.inputs = inputs
@@ -309,13 +346,7 @@ class Auditor:
             row.summary.version: row for row in await state.index.describe_damage(versions, counts)
         }
         single_copies = prefixes[counts == 1]
-        lost_prefixes = prefixes[counts == 0]
-        if (
-            len(single_copies) > state.single_copy_count
-            or not np.isin(lost_prefixes, state.lost_prefixes).all()
-        ):
-            state.damaged_at = time.monotonic()
-        state.lost_prefixes, state.single_copy_count = lost_prefixes, len(single_copies)
+        state.lost_prefixes, state.single_copy_count = prefixes[counts == 0], len(single_copies)
         repairable = prefixes[(counts > 0) & (counts < placement.copy_count)]
         state.missing_third_copy_count = len(repairable) - len(single_copies)
         group_indexes, first_indexes = await asyncio.to_thread(

@@ -157,7 +157,7 @@ class ClusterEndpoints:
         await check_placement_confirmed(self._store)
         placement = await self._catalog.change_placement(change, guard)
         details = {"epoch": placement.epoch, "requester": get_claims(request).subject}
-        target = request.rel_url.without_query_params("request_id", "deadline")
+        target = request.rel_url.without_query_params("request_id", "started_at", "deadline")
         logger.info("applied %s %s", request.method, target, extra=details)
         await self._fence.refresh_placement()
         return create_response()

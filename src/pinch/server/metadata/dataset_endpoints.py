@@ -1,7 +1,6 @@
 """Publishing, listing, tagging and deleting versions, and the start of garbage collection."""
 
 import asyncio
-import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -20,12 +19,12 @@ from pinch.common.transport.server import (
     is_token_valid,
     read_message,
 )
-from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error, wait_for_event
 from pinch.common.transport.tokens import TokenSigner
 from pinch.model.messages import (
     LEASE_POLL_SECONDS,
     CommitRequest,
+    Incarnations,
     PublishRegistration,
     Role,
     TagRequest,
@@ -40,6 +39,7 @@ from pinch.server.metadata.manifests import ManifestStore
 
 MANIFEST_COPY_TIMEOUT_SECONDS = 3600
 MANIFEST_RETRY_SECONDS = 2
+MAX_COMMIT_BYTES = 1 << 20  # A commit may name an incarnation of every node.
 
 
 class DatasetEndpoints:
@@ -50,18 +50,18 @@ class DatasetEndpoints:
         signer: TokenSigner,
         http: HttpClient,
         addresses: list[str],
-        get_degradation_time: Callable[[str], float],
+        check_copies: Callable[[str, Incarnations, float], Awaitable[None]],
     ) -> None:
         """`addresses` are those of all replicas, this one included.
 
-        get_degradation_time returns the monotonic time of the last sign that a dataset has lost a copy.
+        check_copies is ReplicationEndpoints.check_copies.
         """
         self._catalog = catalog
         self._manifests = manifests
         self._signer = signer
         self._http = http
         self._addresses = addresses
-        self._get_degradation_time = get_degradation_time
+        self._check_copies = check_copies
         self._queues: defaultdict[str, CommitQueue] = defaultdict(CommitQueue)  # By dataset name.
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -171,7 +171,10 @@ class DatasetEndpoints:
     async def _complete_publish(self, request: web.Request) -> web.Response:
         name = authorize_dataset(request, "publish")
         self._queues[name].release_lease(request.match_info["publish_id"])
-        await self._catalog.complete_publish(name, request.match_info["publish_id"], get_request_guard())
+        incarnations, guard = await read_message(request, Incarnations, MAX_COMMIT_BYTES), get_request_guard()
+        dataset_id = (await self._catalog.load_dataset(name)).record.dataset_id
+        await self._check_copies(dataset_id, incarnations, guard.started_at)
+        await self._catalog.complete_publish(name, request.match_info["publish_id"], guard)
         return create_response()
 
     async def _end_publish(self, request: web.Request) -> web.Response:
@@ -182,7 +185,8 @@ class DatasetEndpoints:
 
     async def _commit_version(self, request: web.Request) -> web.Response:
         name = authorize_dataset(request, "publish")
-        commit = replace(await read_message(request, CommitRequest), author=get_claims(request).subject)
+        commit = await read_message(request, CommitRequest, MAX_COMMIT_BYTES)
+        commit = replace(commit, author=get_claims(request).subject)
         guard = get_request_guard()
         result = await self._catalog.commit_version(
             name, commit, self.create_replicator(commit, guard), guard
@@ -193,13 +197,12 @@ class DatasetEndpoints:
     def create_replicator(
         self, commit: CommitRequest, guard: RequestGuard
     ) -> Callable[[str], Awaitable[None]]:
-        """Call it when the request arrives. The function that it returns receives the dataset ID."""
-        confirmed_at = time.monotonic() - commit.confirmation_age_seconds
+        """The function that it returns receives the dataset ID, and directly precedes the transaction."""
+        confirmed_at = guard.started_at - commit.confirmation_age_seconds
 
         async def replicate_manifest(dataset_id: str) -> None:
-            if self._get_degradation_time(dataset_id) > confirmed_at:
-                raise ConflictError("a copy may have been lost since this upload confirmed its chunks")
-            await self.replicate_manifest(commit, guard, dataset_id)
+            await self.replicate_manifest(replace(commit, incarnations={}), guard, dataset_id)
+            await self._check_copies(dataset_id, commit.incarnations, confirmed_at)
 
         return replicate_manifest
 

@@ -53,8 +53,13 @@ class RequestGuard:
     """Commits the transaction of one request. Without a `key`, it adds nothing to the transaction."""
 
     def __init__(
-        self, store: KeyValueStore, key: str = "", is_abandoned: Callable[[], bool] = lambda: False
+        self,
+        store: KeyValueStore,
+        key: str = "",
+        is_abandoned: Callable[[], bool] = lambda: False,
+        age_seconds: float = 0,
     ) -> None:
+        self.started_at = time.monotonic() - age_seconds  # Of the client's first attempt.
         self.is_in_use = False
         self.is_recorded = not key
         self.replay: Replay | None = None
@@ -177,7 +182,9 @@ class Deduplicator:
         if request_id := request.query.get("request_id"):
             identity = (get_claims(request).token_id, request.method, request.path, request_id)
             key = REQUEST_PREFIX + blake3(repr(identity).encode()).hexdigest(16)
-        return RequestGuard(self._store, key, is_abandoned)
+        now = _get_clock_milliseconds()
+        age_seconds = max(now - get_integer_parameter(request, "started_at", now), 0) / 1000
+        return RequestGuard(self._store, key, is_abandoned, age_seconds)
 
 
 def _get_clock_milliseconds() -> int:

@@ -7,6 +7,7 @@ import asyncio
 import logging
 import math
 import time
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -14,13 +15,13 @@ from pinch.common.errors import PinchError
 from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
+from pinch.common.transport.timeouts import scale_timeout
 from pinch.model.balancing import update_placement
 from pinch.model.capacity import update_capacities
-from pinch.model.messages import Heartbeat
+from pinch.model.messages import Heartbeat, Incarnations
 from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
 from pinch.model.topology import find_silent_machine, update_machine_ids
 from pinch.server.metadata.catalog import Catalog
-from pinch.server.metadata.degradation import DegradationTracker
 from pinch.server.metadata.failure_detector import FailureDetector
 from pinch.server.metadata.prober import Prober
 from pinch.server.metadata.slow_nodes import SlowNodeDetector
@@ -32,6 +33,8 @@ MAX_PROBES_PER_SECOND = 500
 SETTLING_INTERVAL_SECONDS = 10
 MIN_PROBE_TIMEOUT_SECONDS = 2
 MAX_PROBE_TIMEOUT_SECONDS = 5
+MAX_SILENCE_SECONDS = 20  # Above the default failure timeout, so a node is either awaited or dead.
+SILENCE_CHECK_SECONDS = 1
 MAX_AVOIDED_FRACTION = 1 / 8  # A publisher whose own link is at fault would report every node.
 
 logger = logging.getLogger(__name__)
@@ -74,7 +77,6 @@ class Monitor:
         settings: NodeSettings,
     ) -> None:
         self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
-        self.degradation = DegradationTracker()
         self.slow_node_detector = SlowNodeDetector(
             lambda: [member for member in fence.placement.members if member.name in self.heartbeats],
             lambda member: http.send_request(member.address, "GET", SPEED_PROBE_PATH),
@@ -90,6 +92,7 @@ class Monitor:
         )
         self._prober = Prober(settings, self._probe_timeout_seconds)
         self.disk_failures = self._prober.disk_failures
+        self.latest_heartbeats = self._prober.latest_heartbeats
         self._detector = FailureDetector(self._timeout_seconds)
         self._epoch = 0
         self._next_settling_time = 0.0
@@ -99,9 +102,32 @@ class Monitor:
 
     async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
         """A node answers only once it has reached placement.epoch."""
-        heartbeats = await self._prober.probe_nodes(placement)
-        self.degradation.record_probes(heartbeats)
-        return heartbeats
+        return await self._prober.probe_nodes(placement)
+
+    def is_answering(self, name: str) -> bool:
+        """Return whether a publisher should wait for the node: it is live and answers, in time or late."""
+        silent_seconds = time.monotonic() - self._prober.answer_times.get(name, -math.inf)
+        return name in self._fence.placement.live_holders and silent_seconds < scale_timeout(
+            MAX_SILENCE_SECONDS
+        )
+
+    async def fetch_incarnations(self, dataset_id: str, members: Iterable[Member]) -> Incarnations:
+        """The result omits the nodes that fail, or for which is_answering becomes false."""
+        target = f"/v1/audit/incarnations/{dataset_id}"
+        pending = tasks = {
+            member.name: asyncio.create_task(capture_error(self._prober.send_request(member, target)))
+            for member in members
+        }
+        try:
+            while pending and (await asyncio.wait(pending.values(), timeout=SILENCE_CHECK_SECONDS))[1]:
+                pending = {
+                    name: task for name, task in tasks.items() if not task.done() and self.is_answering(name)
+                }
+            results = {name: task.result() for name, task in tasks.items() if task.done()}
+        finally:
+            for task in tasks.values():
+                task.cancel()
+        return {name: decode_message(body, str) for name, body in results.items() if isinstance(body, bytes)}
 
     async def check_rollback(self, placement: Placement, heartbeats: dict[str, Heartbeat]) -> None:
         """Raise ConflictError, and freeze the epoch, while a node has seen a later one than the catalog's.

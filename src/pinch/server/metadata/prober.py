@@ -25,6 +25,7 @@ SILENCE_TIMEOUT_FACTOR = 3
 class Prober:
     def __init__(self, settings: NodeSettings, timeout_seconds: float) -> None:
         self.answer_times: dict[str, float] = {}  # By node name. Includes answers after the timeout.
+        self.latest_heartbeats: dict[str, Heartbeat] = {}  # Likewise, unless a later probe has failed.
         self.disk_failures: dict[str, str] = {}  # By node name, from the latest probe that has ended.
         self.refusing_names: set[str] = set()  # Likewise, the nodes that refuse the placement as outdated.
         self._token = settings.token
@@ -32,6 +33,10 @@ class Prober:
         tls_context = create_client_context(settings.create_client_config().ca_certificate)
         self._client = PipelinedClient(tls_context, SILENCE_TIMEOUT_FACTOR * self._timeout_seconds)
         self._probes: set[asyncio.Task[None]] = set()
+
+    async def send_request(self, member: Member, target: str) -> bytes:
+        """Send a GET request, without a timeout. Its response follows those of all earlier probes."""
+        return await self._client.send_request(member.address, "GET", target, self._token)
 
     async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
         """Return the heartbeats that arrive in time. A node answers once it has reached placement.epoch."""
@@ -42,14 +47,16 @@ class Prober:
             is_refusing = False
             target = f"/v1/heartbeat?epoch={placement.epoch}"
             try:
-                body = await self._client.send_request(member.address, "GET", target, self._token)
+                body = await self.send_request(member, target)
                 if (heartbeat := decode_message(body, Heartbeat)).name == member.name:
-                    heartbeats[member.name] = heartbeat
+                    heartbeats[member.name] = self.latest_heartbeats[member.name] = heartbeat
                     self.answer_times[member.name] = time.monotonic()
             except DiskFailedError as error:
+                self.latest_heartbeats.pop(member.name, None)
                 self.disk_failures[member.name] = str(error)
                 return
             except PinchError as error:
+                self.latest_heartbeats.pop(member.name, None)
                 is_refusing = OUTDATED_DISKS_MESSAGE in str(error)
             finally:
                 (self.refusing_names.add if is_refusing else self.refusing_names.discard)(member.name)

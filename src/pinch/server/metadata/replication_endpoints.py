@@ -1,4 +1,4 @@
-"""Tells a publisher whether the chunks that it inherits from a version are on 2 nodes."""
+"""Tells a publisher whether the chunks that it inherits are on 2 nodes, and checks that at its commit."""
 
 import math
 import time
@@ -6,17 +6,19 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
+from pinch.common.errors import UnavailableError
 from pinch.common.transport.server import NAME, create_response, get_claims, get_integer_parameter
+from pinch.common.transport.status import ConflictError
 from pinch.model.messages import (
     MAX_DAMAGED_PATH_COUNT,
     MAX_REQUESTED_PATH_COUNT,
     ChunkDamage,
+    Incarnations,
     ReplicationStatus,
 )
-from pinch.server.metadata.audit_client import list_live_holders
+from pinch.model.names import parse_reference
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.catalog import Catalog
-from pinch.server.metadata.degradation import DegradationTracker
 from pinch.server.metadata.health import find_under_replicated_groups
 from pinch.server.metadata.monitor import Monitor
 from pinch.server.storage.epoch import EpochFence
@@ -30,10 +32,29 @@ class ReplicationEndpoints:
         self._fence = fence
         self._monitor = monitor
         self._auditor = auditor
-        self._degradation = DegradationTracker()  # Unlike the monitor's, it ignores a missed probe.
 
     def get_routes(self) -> list[web.RouteDef]:
         return [web.get(f"/v1/datasets/{NAME}/versions/{{number}}/replication", self._get_replication)]
+
+    async def check_copies(self, dataset_id: str, incarnations: Incarnations, confirmed_at: float) -> None:
+        """Raise ConflictError if a copy may have been lost since the monotonic time confirmed_at.
+
+        It raises UnavailableError for a silent node, which another replica may reach.
+        """
+        holders = self._fence.placement.live_holders
+        if not incarnations.keys() <= holders.keys():
+            holders = (await self._fence.refresh_placement()).live_holders
+        members = [holders[name] for name in incarnations if name in holders]
+        current = await self._monitor.fetch_incarnations(dataset_id, members)
+        silent_names = incarnations.keys() - current.keys()
+        if (
+            not current.items() <= incarnations.items()
+            or not silent_names <= self._fence.placement.live_holders.keys()
+            or self._auditor.get_damage_time(dataset_id) > confirmed_at
+        ):
+            raise ConflictError("a copy may have been lost since this upload confirmed its chunks")
+        if silent_names:
+            raise UnavailableError(f"{min(silent_names)} has confirmed chunks, but no longer answers")
 
     async def _get_replication(self, request: web.Request) -> web.Response:
         get_claims(request).require_dataset_name("publish", name := request.match_info["name"])
@@ -44,21 +65,37 @@ class ReplicationEndpoints:
         dataset = await self._catalog.load_dataset(name)
         version = dataset.find_version(request.match_info["number"]).version
         placement = await self._fence.refresh_placement()
-        heartbeats = await self._monitor.probe_nodes(placement)
-        groups = find_under_replicated_groups(placement, heartbeats)
-        status = ReplicationStatus(placement.epoch, len(groups), ChunkDamage(), ChunkDamage(), False)
-        if any(placement.members[index].name not in heartbeats for index in list_live_holders(placement)):
-            return create_response(status)  # No audit is complete until the node answers or is declared dead.
-        self._degradation.record_probes(heartbeats)
-        since = max(since, self._degradation.degraded_at)
+        status = ReplicationStatus(placement.epoch, 0, ChunkDamage(), ChunkDamage(), False)
+        # No audit is complete until such a node answers or is declared dead.
+        if not all(map(self._monitor.is_answering, placement.live_holders)):
+            groups = find_under_replicated_groups(placement, self._monitor.heartbeats)
+            return create_response(replace(status, under_replicated_group_count=len(groups)))
         audit = await self._auditor.update_dataset(dataset, since, AUDIT_TIMEOUT_SECONDS, hashed_since)
         if audit.started_at < since:
-            return create_response(replace(status, under_replicated_group_count=0, is_audit_running=True))
+            return create_response(replace(status, is_audit_running=True))
+        placement = self._fence.placement
         status = replace(
             status,
-            under_replicated_group_count=len(groups & audit.damaged_groups) if audit.is_complete else 0,
+            epoch=placement.epoch,
             is_audit_current=audit.is_complete,
+            incarnations=dict(audit.incarnations),
+            has_later_damage=any(int(parse_reference(label)[1]) > version.number for label in audit.damage),
         )
+        if audit.is_complete and audit.damaged_groups:
+            # A loss is final only if the nodes that the audit has listed have reconciled since their start.
+            await self._monitor.probe_nodes(placement)
+            holders = placement.live_holders
+            incarnations = await self._monitor.fetch_incarnations(version.dataset_id, holders.values())
+            if incarnations.keys() != holders.keys():
+                return create_response(replace(status, is_audit_current=False))
+            if incarnations != audit.incarnations:
+                self._auditor.discard_results(version.dataset_id)
+                return create_response(replace(status, is_audit_current=False, is_audit_running=True))
+            heartbeats = {
+                name: item for name, item in self._monitor.latest_heartbeats.items() if name in holders
+            }
+            groups = find_under_replicated_groups(placement, heartbeats) & audit.damaged_groups
+            status = replace(status, under_replicated_group_count=len(groups))
         if damage := audit.damage.get(version.label):
             (await self._catalog.load_dataset(name)).find_version(str(version.number))  # Unless collected.
             max_path_count = get_integer_parameter(request, "max_path_count", MAX_DAMAGED_PATH_COUNT)

@@ -137,7 +137,11 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         traces = TraceStore(data_directory / "traces", settings.tuning)
         monitor = Monitor(catalog, fence, http, peer_addresses, settings)
         audit_client = AuditClient(http, lambda name: name in monitor.heartbeats, monitor.disk_failures)
-        auditor = Auditor(catalog, fence, manifests, audit_client)
+        publisher_client = AuditClient(http, monitor.is_answering, monitor.disk_failures)
+        auditor = Auditor(
+            catalog, fence, manifests, audit_client, publisher_client, monitor.fetch_incarnations
+        )
+        replication = ReplicationEndpoints(catalog, fence, monitor, auditor)
         reader = ChunkReader(pages, verifier, partial(create_missing_error, store))
         registry = RunRegistry(store, catalog)
         admission_rate = AdmissionRate()
@@ -148,12 +152,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         caches = CacheEndpoints(settings, tokens)
         deduplicator = Deduplicator(store)
         datasets = DatasetEndpoints(
-            catalog,
-            manifests,
-            signer,
-            http,
-            metadata.addresses,
-            lambda dataset_id: max(monitor.degradation.degraded_at, auditor.get_damage_time(dataset_id)),
+            catalog, manifests, signer, http, metadata.addresses, replication.check_copies
         )
         studies = StudyRegistry(store, catalog, verifier.clock.get_time, settings.tuning.task_timeout_seconds)
         routes = [
@@ -168,7 +167,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             *datasets.get_routes(),
             *StudyEndpoints(studies, catalog, signer, datasets.create_replicator).get_routes(),
             *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http, caches).get_routes(),
-            *ReplicationEndpoints(catalog, fence, monitor, auditor).get_routes(),
+            *replication.get_routes(),
             *BackupEndpoints(store, settings.cluster_id).get_routes(),
             *tokens.get_routes(),
         ]

@@ -12,7 +12,7 @@ from pinch.common.transport.tokens import TokenSigner
 from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
 from pinch.model.studies import MAX_DISCARD_COUNT, MAX_TASK_NAME_BYTES, Attempt, AttemptRequest, Study
 from pinch.server.metadata.catalog import Catalog
-from pinch.server.metadata.dataset_endpoints import authorize_dataset
+from pinch.server.metadata.dataset_endpoints import MAX_COMMIT_BYTES, authorize_dataset
 from pinch.server.metadata.deduplication import RequestGuard, get_request_guard
 from pinch.server.metadata.studies import StudyRegistry
 
@@ -86,7 +86,7 @@ class StudyEndpoints:
 
     async def _end_attempt(self, request: web.Request) -> web.Response:
         name = authorize_dataset(request, "publish")
-        end, guard = await read_message(request, AttemptEnd), get_request_guard()
+        end, guard = await read_message(request, AttemptEnd, MAX_COMMIT_BYTES), get_request_guard()
         replicate_manifest = self._create_replicator(end.commit, guard) if end.commit else None
         await self._registry.end_attempt(
             name, request.match_info["attempt_id"], end, replicate_manifest, guard

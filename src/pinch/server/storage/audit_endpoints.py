@@ -37,9 +37,14 @@ class AuditEndpoints:
             web.get("/v1/audit/fingerprints", self._get_fingerprints),
             web.get(f"/v1/audit/digests/{DATASET_ID}", self._list_digest_prefixes),
             web.post(f"/v1/audit/hashes/{DATASET_ID}", self._hash_files),
+            web.get(f"/v1/audit/incarnations/{DATASET_ID}", self._get_incarnation),
             web.get("/v1/audit/size", self._get_stored_bytes),
             web.post("/v1/audit/repairs", self._request_repairs),
         )
+
+    async def _get_incarnation(self, request: web.Request) -> web.Response:
+        dataset_id = request.match_info["dataset_id"]
+        return create_response(await asyncio.to_thread(self._store.read_incarnation, dataset_id))
 
     async def _get_fingerprints(self, request: web.Request) -> web.Response:
         """Return for each dataset ID a value that changes whenever a chunk file is added or removed.

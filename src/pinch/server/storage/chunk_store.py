@@ -41,6 +41,7 @@ HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
 MAGIC = b"PCH1"
 PARTIAL_SUFFIX = ".pinch-partial"
 DIRECT_IO_ALIGNMENT_BYTES = 4096
+INCARNATION_BYTES = 8
 STATUS_BATCH_SIZE = 16  # Their seeks on a busy hard disk stay far below the disk's timeout.
 
 _DATASET_ID_PATTERN = re.compile("[0-9a-f]{32}")
@@ -79,9 +80,11 @@ class ChunkStore:
         sync_path(data_directory)
         self._synchronizer = Synchronizer(data_directory)
         self._rename_lock = threading.Lock()  # No file is replaced between its last check and its quarantine.
+        self._incarnation_lock = threading.Lock()
         self._temporary_names = itertools.count()
         self._durable_directories: set[str] = set()  # Synced, with their ancestors, by this process.
         self._unsynced_paths: set[str] = set()
+        self._incarnations: dict[str, tuple[str, int]] = {}  # With the directory's inode, by dataset ID.
         self.refresh_quarantine()
 
     def refresh_quarantine(self) -> None:
@@ -109,6 +112,19 @@ class ChunkStore:
             for name in tuple(self._quarantined_names)
             if name.startswith(dataset_id)
         ]
+
+    def read_incarnation(self, dataset_id: str) -> str:
+        """Return a value that changes with each start and quarantine, and if the directory is deleted."""
+        inode = 0
+        with self.disk.guard_operation("read", self.root), contextlib.suppress(FileNotFoundError):
+            inode = os.stat(f"{self.root}/{dataset_id}").st_ino
+        self.disk.check_directories()
+        with self._incarnation_lock:
+            incarnation, known_inode = self._incarnations.get(dataset_id, ("", 0))
+            if not incarnation or known_inode not in (0, inode):
+                incarnation = os.urandom(INCARNATION_BYTES).hex()
+            self._incarnations[dataset_id] = incarnation, inode
+        return incarnation
 
     def get_path(self, dataset_id: str, digest_hex: str) -> str:
         return f"{self.root}/{dataset_id}/{digest_hex[:2]}/{digest_hex}"
@@ -404,6 +420,8 @@ class ChunkStore:
         with self.disk.guard_operation("write", path):
             self._replace_file(path, f"{self._quarantine_directory}/{name}")
         self._quarantined_names.add(name)
+        with self._incarnation_lock:
+            self._incarnations.pop(dataset_id, None)
         logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
         self.on_quarantine(digest)
 

@@ -10,6 +10,7 @@ from pinch.model.messages import (
     MAX_REFERENCE_COUNT,
     MAX_VERIFICATION_BYTES,
     Chunk,
+    ConfirmationResult,
     Inventory,
     InventoryRequest,
     VerificationResult,
@@ -52,6 +53,7 @@ class ChunkClient:
     """Requests to one node. Those with an epoch raise StaleEpochError if the node has a later one."""
 
     def __init__(self, http: HttpClient, address: str) -> None:
+        self.incarnation = ""  # Of the first response to confirm_chunks.
         self._http = http
         self._address = address
 
@@ -70,7 +72,9 @@ class ChunkClient:
             else (references[start : start + MAX_REFERENCE_COUNT] for start in starts)
         ):
             body = await self._post(f"/v1/chunks/{dataset_id}/confirm", batch, epoch, verify=int(verifies))
-            missing += decode_message(body, list[ChunkReference])
+            result = decode_message(body, ConfirmationResult)
+            missing += result.missing
+            self.incarnation = self.incarnation or result.incarnation
         return missing
 
     async def write_chunks(self, dataset_id: str, chunks: Mapping[ChunkReference, Chunk], epoch: int) -> None:

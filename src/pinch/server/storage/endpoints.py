@@ -23,6 +23,7 @@ from pinch.model.messages import (
     MAX_VERIFICATION_BYTES,
     Chunk,
     Chunks,
+    ConfirmationResult,
     Inventory,
     InventoryRequest,
     References,
@@ -103,9 +104,14 @@ class ChunkEndpoints:
         verifies = bool(get_integer_parameter(request, "verify", 0))
         if verifies and sum(reference.size for reference in references) > MAX_VERIFICATION_BYTES:
             raise UsageError(f"a verification may name at most {MAX_VERIFICATION_BYTES} bytes")
-        return create_response(
-            await asyncio.to_thread(self._store.confirm_chunks, dataset_id, references, verifies)
-        )
+
+        def confirm_chunks() -> ConfirmationResult:
+            incarnation = self._store.read_incarnation(dataset_id)
+            return ConfirmationResult(
+                self._store.confirm_chunks(dataset_id, references, verifies), incarnation
+            )
+
+        return create_response(await asyncio.to_thread(confirm_chunks))
 
     async def _write_chunks(self, request: web.Request) -> web.Response:
         dataset_id = request.match_info["dataset_id"]

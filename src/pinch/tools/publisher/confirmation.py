@@ -4,6 +4,7 @@ import time
 
 from pinch.common.errors import NotFoundError
 from pinch.common.transport.tasks import capture_error
+from pinch.model.messages import Incarnations, ReplicationStatus
 from pinch.model.protocol import Version
 from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 from pinch.tools.publisher.manifest_writer import ManifestWriter
@@ -28,46 +29,66 @@ class ChunkConfirmer:
         self._options = options
         self._upload_epoch = transfer.uploader.placement.epoch
         self._confirmations: set[Confirmation] = set()
-        self._inherited_epoch = 0  # The last epoch in which the base's chunks were confirmed.
-        self._confirmed_at: float | None = None  # Monotonic: when all chunks were first confirmed.
+        self._audit: tuple[Version, ReplicationStatus] | None = None  # Of a base.
+        self._confirmed_at = time.monotonic()
 
     def get_age_seconds(self) -> float:
-        return time.monotonic() - (self._confirmed_at or 0)
+        return time.monotonic() - self._confirmed_at
 
-    def invalidate_inherited_chunks(self) -> None:
-        self._inherited_epoch = 0
+    def select_incarnations(self) -> Incarnations:
+        """An audit precedes the confirmations, so its values are the older ones."""
+        incarnations = self._transfer.uploader.select_incarnations(self._manifest.chunks)
+        return incarnations | (self._audit[1].incarnations if self._audit else {})
 
     def invalidate_chunks(self) -> None:
         self._confirmations.clear()
-        self._inherited_epoch, self._confirmed_at = 0, None
+        self._audit = None
 
     async def confirm_chunks(self, base: Version | None) -> int | None:
         """Return an epoch in which every chunk is on 2 nodes, or None if `base` was deleted."""
         uploader = self._transfer.uploader
         while True:
+            if base and not self._is_audited(base):
+                try:
+                    await self._audit_base(base)
+                except NotFoundError:
+                    if base in await self._versions.fetch_versions():
+                        raise
+                    return None
+            if not self._confirmations:
+                self._confirmed_at = time.monotonic()
             self._options.report_progress("confirming replicas", 0, 0)
             epoch, missing = await uploader.confirm_chunks(
                 self._manifest.chunks, self._confirmations, self._upload_epoch
             )
             if missing:
                 await self._transfer.upload_missing_chunks(missing)
-            # What a later base adds in the same epoch was confirmed by its own publisher.
-            elif base is None or epoch == self._inherited_epoch:
-                self._confirmed_at = self._confirmed_at or time.monotonic()
+            elif base is None or self._is_audited(base):
                 return epoch
-            else:
-                self._options.report_progress("confirming the base's replicas", 0, 0)
-                try:
-                    self._inherited_epoch = await wait_for_inherited_chunks(
-                        self._versions.metadata,
-                        base,
-                        self._manifest.is_inherited,
-                        self._options.timeout_seconds,
-                        hashed_since=self.hashed_since,
-                    )
-                except NotFoundError:
-                    if base in await self._versions.fetch_versions():
-                        raise
-                    return None
-                if self._inherited_epoch != epoch:
-                    await capture_error(uploader.refresh_placement())
+
+    def _is_audited(self, base: Version) -> bool:
+        """A version that the audit has not seen was committed under the audit's incarnations, or later ones.
+
+        A migration keeps the audit valid, since it moves copies only among the nodes that those cover.
+        """
+        if self._audit is None:
+            return False
+        version, status = self._audit
+        is_covered = base == version or (base.number > version.number and not status.has_later_damage)
+        return (
+            is_covered and status.incarnations.keys() == self._transfer.uploader.placement.live_holders.keys()
+        )
+
+    async def _audit_base(self, base: Version) -> None:
+        self._options.report_progress("confirming the base's replicas", 0, 0)
+        self.invalidate_chunks()  # An audit may take hours.
+        status = await wait_for_inherited_chunks(
+            self._versions.metadata,
+            base,
+            self._manifest.is_inherited,
+            self._options.timeout_seconds,
+            hashed_since=self.hashed_since,
+        )
+        self._audit = base, status
+        if status.epoch > self._transfer.uploader.placement.epoch:
+            await capture_error(self._transfer.uploader.refresh_placement())

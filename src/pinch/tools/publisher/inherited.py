@@ -28,14 +28,14 @@ async def wait_for_inherited_chunks(
     is_inherited: Callable[[bytes], bool],
     timeout_seconds: float,
     hashed_since: float | None = None,
-) -> int:
-    """Return an epoch in which an audit has found two files of each inherited chunk.
+) -> ReplicationStatus:
+    """Return the result of an audit that has found two files of each inherited chunk.
 
     Files that have changed since they were hashed are hashed again. With hashed_since, a monotonic time, all
     files are hashed after it, so that repeated audits share that work. timeout_seconds limits the waits for
     nodes and for repair, but not the first audit.
     """
-    return (await _wait_for_audit(metadata, base, is_inherited, timeout_seconds, hashed_since)).epoch
+    return await _wait_for_audit(metadata, base, is_inherited, timeout_seconds, hashed_since)
 
 
 async def list_lost_paths(

@@ -170,8 +170,6 @@ class _Pipeline:
             await transfer.verify_source()
             await call_with_versions(self._confirm_version)  # An audit would outlast the lease.
             commit = await self._commit_version()
-            if not commit.is_new:
-                await self._client.complete_publish()
         except BaseException:
             if not self._may_be_committed:
                 await self._client.end_publish()
@@ -207,8 +205,6 @@ class _Pipeline:
         source = self._draft.get_manifest_source(versions, base)
         if self._summary and source == self._source:
             return self._summary
-        if base and self._base and base.number < self._base.number:
-            self._confirmer.invalidate_inherited_chunks()
         self._options.report_progress("saving the manifest", 0, 0)
         saved_count = self._manifest.pages.row_count
         summary = await self._draft.build_manifest(versions, base)
@@ -274,17 +270,23 @@ class _Pipeline:
             if request is None:
                 continue
             self._options.check_commit()
-            if isinstance(request, Version):
-                return CommitResult(request, is_new=False)
             try:
-                return await self._send_commit(request)
+                if isinstance(request, Version):
+                    result = CommitResult(request, is_new=False)
+                else:
+                    result = await self._send_commit(request)
+                if not result.is_new:
+                    await self._client.complete_publish(self._confirmer.select_incarnations())
+                return result
             except StaleEpochError:
                 await self._transfer.uploader.refresh_placement()
             except ConflictError:
                 attempt_seconds = time.monotonic() - started_at
                 # Registering rewrites the dataset's record, which would fail the others' transactions.
                 versions = await self._versions.fetch_versions()
-                if all(version.number <= (request.latest_number or 0) for version in versions):
+                if isinstance(request, Version) or all(
+                    version.number <= (request.latest_number or 0) for version in versions
+                ):
                     await self._renew_registration()
 
     async def _send_commit(self, request: CommitRequest) -> CommitResult:
@@ -298,7 +300,11 @@ class _Pipeline:
             body = await self._versions.metadata.send_request(
                 "POST",
                 f"/v1/datasets/{self._client.dataset_name}/versions",
-                replace(request, confirmation_age_seconds=self._confirmer.get_age_seconds()),
+                replace(
+                    request,
+                    confirmation_age_seconds=self._confirmer.get_age_seconds(),
+                    incarnations=self._confirmer.select_incarnations(),
+                ),
                 retry_seconds=self._options.timeout_seconds + copy_seconds,
             )
             return decode_message(body, CommitResult)

@@ -2,7 +2,7 @@
 
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.tasks import capture_error
-from pinch.model.messages import PublishRegistration
+from pinch.model.messages import Incarnations, PublishRegistration
 from pinch.model.protocol import Version
 from pinch.tools.publisher.digest_cache import CommitAttempt, DigestCache
 from pinch.tools.publisher.publish_id import PublishIds
@@ -32,10 +32,13 @@ class RegistrationClient:
         )
         self.registration = decode_message(body, PublishRegistration)
 
-    async def complete_publish(self) -> None:
-        """Nobody reruns a publish that has succeeded, so its registration must stop excluding `gc` first."""
+    async def complete_publish(self, incarnations: Incarnations) -> None:
+        """Nobody reruns a publish that has succeeded, so its registration must stop excluding `gc` first.
+
+        Like a commit, it raises ConflictError if one of `incarnations` has changed.
+        """
         path = f"{self.path}/completion"
-        await self._metadata.send_request("POST", path, retry_seconds=self._timeout_seconds)
+        await self._metadata.send_request("POST", path, incarnations, retry_seconds=self._timeout_seconds)
 
     async def end_publish(self) -> None:
         await self._end_registration(self.publish_id)

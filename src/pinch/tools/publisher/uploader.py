@@ -13,7 +13,7 @@ from pinch.common.transport.status import DiskFullError, StaleEpochError
 from pinch.common.transport.tasks import CoalescedCall, capture_error
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.model.digest import ChunkReference
-from pinch.model.messages import Chunk, PublishRegistration
+from pinch.model.messages import Chunk, Incarnations, PublishRegistration
 from pinch.model.ownership import MAX_GROUP_COUNT, Group, Member, Placement
 from pinch.model.placement import get_group_index
 from pinch.server.storage.client import ChunkClient, fetch_placement
@@ -75,6 +75,7 @@ class Uploader:
         self._stragglers = StragglerDetector(
             time.monotonic(), scale_timeout(MIN_STRAGGLER_DELAY_SECONDS), scale_timeout(timeout_seconds / 4)
         )
+        self._incarnations: Incarnations = {}  # Of each node's oldest confirmation.
         self._reported_at: dict[str, float] = {}  # Monotonic, by node name.
 
     async def upload_chunks(self, chunks: Mapping[ChunkReference, Chunk]) -> int:
@@ -98,6 +99,8 @@ class Uploader:
         """
         missing: set[ChunkReference] = set()
         self._recent_chunks.clear()
+        if not confirmations:
+            self._incarnations.clear()
 
         async def confirm(node: ChunkClient, pending: list[Confirmation], epoch: int) -> None:
             for verifies in (False, True):
@@ -108,6 +111,7 @@ class Uploader:
                     for reference in buckets[bucket]
                 ]
                 missing.update(await node.confirm_chunks(self._dataset_id, references, epoch, verifies))
+            self._incarnations.setdefault(pending[0][1], node.incarnation)
 
         epoch = await self._apply_to_owners(buckets, confirm, confirmations)
         incomplete_buckets = create_buckets(missing)
@@ -115,6 +119,12 @@ class Uploader:
             confirmation for confirmation in confirmations if confirmation[0] in incomplete_buckets
         }
         return epoch, missing
+
+    def select_incarnations(self, buckets: Buckets) -> Incarnations:
+        """Return those on which the result of confirm_chunks depends."""
+        owners = {index for bucket in buckets for index in get_bucket_group(self.placement, bucket).owners}
+        names = {self.placement.members[index].name for index in owners}
+        return {name: value for name, value in self._incarnations.items() if name in names}
 
     async def _verify_replicas(
         self, references: set[ChunkReference], chunks: Mapping[ChunkReference, Chunk] | None

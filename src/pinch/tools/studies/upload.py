@@ -130,6 +130,7 @@ def upload_results(
                     registration.collection_epoch,
                     0,
                     confirmation_age_seconds=time.monotonic() - confirmed_at,
+                    incarnations=uploader.select_incarnations(manifest.chunks),
                 )
                 try:
                     await send_request(
