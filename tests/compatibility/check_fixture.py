@@ -6,10 +6,14 @@ import json
 import os
 import shutil
 import sys
+import zlib
 from pathlib import Path
 
 from pinch.common.config import load_client_config
+from pinch.common.system.files import read_checked_file
 from pinch.model.trace import Segment
+from pinch.server.metadata.backup import Backup
+from pinch.server.node.runner import DATA_FORMAT_VERSION
 from pinch.tools.cluster.launcher import stop_cluster
 from pinch.tools.cluster.processes import load_local_cluster, save_local_cluster, start_process
 from pinch.worker.agent.identity import create_trace_query
@@ -118,7 +122,40 @@ def check_tokens(cluster, reference, digest):
     assert hashlib.sha256(results[0].stdout).hexdigest() == digest
 
 
-def check_backup(directory):
+def list_versions(cluster):
+    """Omit those of the study that check_tasks examines."""
+    listing = json.loads(cluster.run_pinch("versions", "--json").stdout)
+    return [item for item in listing if not item["version"].startswith("rates@")]
+
+
+def check_tasks(cluster):
+    """Releases from 2fda4512 on leave a study. Its pending result survives a collection."""
+    tasks = json.loads(cluster.run_pinch("study", "status", "rates", "--json").stdout)["tasks"]
+    expected_states = {"committed": "succeeded", "failed": "failed", "pending": "succeeded"}
+    assert {task["name"]: task["state"] for task in tasks} == expected_states
+    cluster.run_pinch("metadata", "allow-gc")
+    cluster.run_pinch("gc")
+    cluster.run_pinch("study", "discard", "rates", "--task=failed")
+    cluster.run_pinch("study", "commit", "rates", "--expect=1")
+    assert cluster.read_files("rates") == {
+        f"{name}/out": b"".join(b"%d\n" % number for number in range(start, 2001))
+        for name, start in (("committed", 1), ("pending", 2))
+    }
+    provenance = json.loads(cluster.run_pinch("provenance", "rates@1/committed/out", "--json").stdout)
+    assert "study@1" in json.dumps(provenance)
+
+
+def check_format_versions(cluster):
+    """Every earlier release refuses an identity with another version and a valid checksum."""
+    for node in cluster.nodes:
+        path = Path(node.data_directory, "identity.json")
+        assert json.loads(path.read_bytes())["format_version"] == DATA_FORMAT_VERSION > 1, node.name
+        assert path.with_suffix(".crc32").read_bytes() == b"%08x" % zlib.crc32(path.read_bytes())
+    backup_path = Path(cluster.run_pinch("metadata", "backup", cluster.directory).stdout.strip())
+    assert read_checked_file(backup_path, Backup).format_version == DATA_FORMAT_VERSION
+
+
+def check_backup(directory, has_tasks):
     """Restore the catalog on empty replicas, as docs/runbooks.md says."""
     trees = json.loads((directory / "expected.json").read_text())
     state = load_local_cluster(directory)
@@ -132,8 +169,7 @@ def check_backup(directory):
         run_pinch("metadata", "restore", directory / "metadata.backup", environment=environment)
         with Cluster(directory, 2, embedded_metadata=False) as cluster:
             cluster.wait_until_healthy()
-            listing = json.loads(cluster.run_pinch("versions", "--json").stdout)
-            assert {item["version"]: item["tags"] for item in listing} == {
+            assert {item["version"]: item["tags"] for item in list_versions(cluster)} == {
                 "study@1": ["paper"],
                 "study@2": [],
             }
@@ -142,16 +178,23 @@ def check_backup(directory):
                 assert describe_tree(directory / label) == tree, label
             check_tokens(cluster, "study@1/sub-1/raw.bin", trees["study@1"]["sub-1/raw.bin"][2])
             # The replicas copy each version's only manifest page from the storage nodes in the background.
-            wait_until(lambda: count_replica_pages(cluster) == [len(trees)] * 3, "the manifest pages")
+            dataset_id = cluster.list_versions("study")[0].dataset_id
+            expected_counts = [len(trees)] * 3
+            wait_until(
+                lambda: count_replica_pages(cluster, dataset_id) == expected_counts, "the manifest pages"
+            )
             for label in trees:
                 cluster.run_pinch("verify", label)
+            check_format_versions(cluster)
+            if has_tasks:
+                check_tasks(cluster)
     finally:
         stop_cluster(directory)
 
 
-def count_replica_pages(cluster):
+def count_replica_pages(cluster, dataset_id):
     directories = map(cluster.get_data_directory, cluster.metadata_names)
-    return [len(list(directory.glob("chunks/*/*/*"))) for directory in directories]
+    return [len(list(directory.glob(f"chunks/{dataset_id}/*/*"))) for directory in directories]
 
 
 def is_serving(config, node):
@@ -160,21 +203,21 @@ def is_serving(config, node):
         return send_request(config, node.address, "GET", path)[0] == 200
 
 
-def check_fixture(directory):
+def check_fixture(directory, has_tasks):
     relocate_cluster(directory)
     if (directory / "output").exists():
         check_output_directory(directory)
         return
     if (directory / "metadata.backup").exists():
-        check_backup(directory)
+        check_backup(directory, has_tasks)
         return
     expected = json.loads((directory / "expected.json").read_text())
     with Cluster(directory, embedded_metadata=False) as cluster:
-        cluster.wait_until_healthy()
+        assert cluster.wait_until_healthy().copy_count == expected.get("copy_count", 2)
         trace = expected["trace"]
         assert read_trace(cluster, trace["version"], trace["command"]) == trace["accesses"]
 
-        listing = json.loads(cluster.run_pinch("versions", "--json").stdout)
+        listing = list_versions(cluster)
         assert {item["version"]: (item["manifest_digest"], item["tags"]) for item in listing} == {
             label: (item["manifest_digest"], item["tags"]) for label, item in expected["versions"].items()
         }
@@ -192,10 +235,13 @@ def check_fixture(directory):
         check_tokens(cluster, f"{trace['version']}/{path}", digest)
 
         assert cluster.publish_files({"new": b""}, "study").label == expected["next_version"]
+        check_format_versions(cluster)
+        if has_tasks:
+            check_tasks(cluster)
         for node in cluster.nodes:
             assert not list(Path(node.data_directory).glob("**/corrupt-*")), node.name
             assert not list(Path(node.data_directory).glob("quarantine/*")), node.name
 
 
 if __name__ == "__main__":
-    check_fixture(Path(sys.argv[1]).resolve())
+    check_fixture(Path(sys.argv[1]).resolve(), "--has-tasks" in sys.argv)

@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from tests.compatibility.check_fixture import describe_tree
-from tests.compatibility.create_fixture import filter_member
+from tests.compatibility.create_fixture import add_tasks, filter_member
 from tests.support.trees import create_random_bytes, write_tree
 
 
@@ -19,8 +19,8 @@ def create_fixture(pinch, archive):
         directory, source = Path(name, "cluster"), Path(name, "source")
         environment = os.environ | {"PINCH_CONFIG": str(directory / "client.toml")}
 
-        def run_pinch(*arguments):
-            subprocess.run([pinch, *arguments], env=environment, check=True)
+        def run_pinch(*arguments, check=True):
+            subprocess.run([pinch, *arguments], env=environment, cwd=name, check=check)
 
         run_pinch("cluster", "up", directory, "--storage-nodes=2")
         trees = {}
@@ -34,6 +34,7 @@ def create_fixture(pinch, archive):
                 options = ["--role=read", "--dataset=study", "--days=0", f"--user={user}"]
                 run_pinch("token", "create", *options, "--output", directory / f"{user}.toml")
             run_pinch("token", "revoke", "--user=revoked")
+            add_tasks(run_pinch, "study@1")
             run_pinch("metadata", "backup", directory / "metadata.backup")
         finally:
             run_pinch("cluster", "down", directory)

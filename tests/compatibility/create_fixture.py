@@ -73,11 +73,26 @@ def populate_cluster(cluster, source):
     command = ["python", "-c", ANALYSIS]
     cluster.run_pinch("run", "study@1", "--no-mount", "--", sys.executable, *command[1:])
     trace = wait_until(lambda: read_trace(cluster, "study@1", command), "the trace")
+    cluster.run_pinch("cluster", "set", "copies", "3")
+    add_tasks(cluster.run_pinch, "study@1")
     return {
+        "copy_count": 3,
         "versions": versions,
         "next_version": "study@4",
         "trace": {"version": "study@1", "command": command, "accesses": trace},
     }
+
+
+def add_tasks(run_pinch, label):
+    """Leave the study that check_fixture.check_tasks expects. `run_pinch` takes `check`."""
+
+    def run_task(name, script, check=True):
+        run_pinch("run", label, "--study=rates", f"--task={name}", "--", "sh", "-c", script, check=check)
+
+    run_task("committed", "seq 1 2000 > {results}/out")
+    run_pinch("study", "commit", "rates", "--expect=1")
+    run_task("pending", "seq 2 2000 > {results}/out")
+    run_task("failed", "exit 3", check=False)
 
 
 def filter_member(member):

@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, IS_REDIRECTED, RangeRequest
 from pinch.server.storage.request_queue import LOOKAHEAD_BLOCKS, MAX_OVERTAKE_COUNT, RequestQueue
 
-OTHER_REQUEST = b"GET /v1/map HTTP/1.1\r\nAuthorization: Pinch-2 token\r\n\r\n"
+OTHER_REQUEST = b"GET /v1/map HTTP/1.1\r\nAuthorization: Pinch-3 token\r\n\r\n"
 REQUESTS = st.builds(
     RangeRequest,
     st.just("0" * 32),
@@ -23,7 +23,7 @@ REQUESTS = st.builds(
 
 
 def format_request(request):
-    return f"GET {request.format_target()} HTTP/1.1\r\nAuthorization: Pinch-2 token\r\n\r\n".encode()
+    return f"GET {request.format_target()} HTTP/1.1\r\nAuthorization: Pinch-3 token\r\n\r\n".encode()
 
 
 def answer_request(queue):

@@ -7,7 +7,7 @@ never acts on a request of another protocol, and the check is part of the cached
 from pinch.common.errors import AuthorizationError, ProtocolMismatchError
 
 # Increment it with each change of an endpoint or a message that the previous release would misread.
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 SCHEME_PREFIX = "Pinch-"
 SCHEME = f"{SCHEME_PREFIX}{PROTOCOL_VERSION}"
 BEARER_SCHEME = "Bearer"  # Of protocol 1, and of Prometheus.

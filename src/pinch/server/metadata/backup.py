@@ -12,7 +12,7 @@ class Backup(msgspec.Struct, frozen=True):
     cluster_id: str
     created_at: int  # Unix time.
     records: dict[str, bytes]
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2  # Rises with DATA_FORMAT_VERSION.
     revision: int = 0
     """The last write's revision before the backup, or before a recovery from one disk. 0 if unknown."""
 

@@ -27,7 +27,8 @@ from pinch.server.node.disk import PROBES_PER_TIMEOUT, DiskMonitor, ignore_full_
 from pinch.server.node.logs import configure_logging
 from pinch.server.node.settings import NodeSettings
 
-DATA_FORMAT_VERSION = 1
+# Raise it with each stored field that an earlier release would drop or misread.
+DATA_FORMAT_VERSION = 2
 IDENTITY_FILE_NAME = "identity.json"
 BOOTSTRAP_FILE_NAME = "bootstrap"  # Acts as --bootstrap, until the replica has served once.
 DISK_THREAD_COUNT = 32
@@ -41,13 +42,21 @@ logger = logging.getLogger(__name__)
 
 
 def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
-    """Refuse the data of another node, cluster or format version."""
+    """Refuse the data of another node, cluster or later format version, and raise an earlier version."""
     path = data_directory / IDENTITY_FILE_NAME
-    identity = {"format_version": DATA_FORMAT_VERSION, "cluster": settings.cluster_id, "name": settings.name}
-    expected = msgspec.json.encode(identity)
+    *earlier_identities, expected = (
+        msgspec.json.encode(
+            {"format_version": version, "cluster": settings.cluster_id, "name": settings.name}
+        )
+        for version in range(1, DATA_FORMAT_VERSION + 1)
+    )
     actual = path.read_bytes() if path.exists() else expected
     # A checksum tells a damaged file, which is written again, from another node's.
     checksum_path = path.with_suffix(".crc32")
+    if actual in earlier_identities:
+        # A crash never leaves a wrong checksum, and on a full disk this frees a block for the new file.
+        checksum_path.unlink(missing_ok=True)
+        write_private_file(path, actual := expected)
     is_intact = not checksum_path.exists() or checksum_path.read_bytes() == b"%08x" % zlib.crc32(actual)
     if actual != expected and is_intact:
         raise UsageError(
