@@ -16,6 +16,7 @@ from pinch.model.studies import Outcome, Seal
 MAX_BATCH_BYTES = 2 * CHUNK_BYTES
 MAX_BATCH_CHUNK_COUNT = 512
 MAX_REFERENCE_COUNT = 8192
+MAX_KNOWN_DIGEST_COUNT = 4096  # In one InventoryRequest.
 MAX_VERIFICATION_BYTES = 16 * CHUNK_BYTES
 MAX_DAMAGED_PATH_COUNT = 100  # For each version and kind of damage.
 MAX_REQUESTED_PATH_COUNT = 1_000_000  # Likewise, if a publisher asks for more.
@@ -67,6 +68,7 @@ class InventoryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     # By dataset ID, a digest of the requester's chunk names. A dataset with the same digest is not listed.
     known_digests: dict[Identifier, bytes] = {}
     compares_sizes: bool = False  # The digests cover the files' sizes too.
+    dataset_range: tuple[str, str] = ("", "g")  # The half-open range of dataset IDs, for pagination.
 
 
 class Inventory(msgspec.Struct, frozen=True):

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from pinch.common.errors import FormatError, NotFoundError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
+from pinch.common.transport.tasks import CoalescedCall, run_for_each
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import Claims
 from pinch.model import messages
@@ -48,6 +49,8 @@ from pinch.server.metadata.store.interface import (
 PLACEMENT_KEY = "placement"
 MAX_PUBLISH_COUNT = 1024
 MAX_TAG_COUNT = 1024
+MAX_RECENT_DELETION_COUNT = 64
+SNAPSHOT_CONCURRENCY = 16
 ROLLBACK_CHECK_TIMEOUT_SECONDS = 10
 
 P = ParamSpec("P")
@@ -70,6 +73,9 @@ class DatasetRecord(msgspec.Struct, frozen=True):
     tags: dict[str, int] = {}  # Tag -> version number.
     format_version: Literal[1] = 1
     study: StudyState = StudyState()
+    # With these, a replica updates its snapshot without reading all versions. A restore draws a new count.
+    deletion_count: int = 0
+    recent_deletions: tuple[int, ...] = ()  # Version numbers, oldest first.
 
 
 class VersionRecord(msgspec.Struct, frozen=True):
@@ -121,7 +127,7 @@ class DatasetSnapshot(NamedTuple):
     name: str
     revision: int
     record: DatasetRecord
-    versions: dict[int, VersionRecord]
+    versions: dict[int, VersionRecord]  # In ascending order.
     version_revisions: Mapping[int, int] = {}  # Of the records in `versions`.
 
     @property
@@ -141,7 +147,7 @@ class DatasetSnapshot(NamedTuple):
         if not self.versions:
             raise NotFoundError(f"the dataset {self.name!r} does not exist or has no versions")
         if not version:
-            return self.versions[max(self.versions)]
+            return next(reversed(self.versions.values()))
         if not is_immutable_version(version) and self.record.tags.get(version) in self.versions:
             return self.versions[self.record.tags[version]]
         if version.isascii() and version.isdigit() and len(version) < 19 and int(version) in self.versions:
@@ -189,6 +195,9 @@ class Catalog:
         self._get_cluster_time = get_cluster_time
         self._snapshots: dict[str, DatasetSnapshot] = {}
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._updates: weakref.WeakValueDictionary[str, CoalescedCall[DatasetSnapshot]] = (
+            weakref.WeakValueDictionary()
+        )
         self._placement = (ABSENT, Placement())
         self.rollback_message = ""  # While it is set, this replica refuses whatever raises the epoch.
         self.rollback_checked = asyncio.Event()  # A Monitor clears it until its first probe has ended.
@@ -229,10 +238,16 @@ class Catalog:
             raise UnavailableError(NO_PLACEMENT_MESSAGE)
 
     async def list_datasets(self) -> list[DatasetSnapshot]:
-        records = await self._store.get_range("datasets/")
-        return [
-            await self._create_snapshot(record.key.removeprefix("datasets/"), record) for record in records
-        ]
+        records = {
+            item.key.removeprefix("datasets/"): item for item in await self._store.get_range("datasets/")
+        }
+        snapshots: dict[str, DatasetSnapshot] = {}
+
+        async def add_snapshot(name: str) -> None:
+            snapshots[name] = await self._create_snapshot(name, records[name])
+
+        await run_for_each(add_snapshot, records, SNAPSHOT_CONCURRENCY)
+        return [snapshots[name] for name in records]
 
     async def load_dataset(self, name: str) -> DatasetSnapshot:
         """An unknown dataset has the revision ABSENT and a new ID."""
@@ -443,8 +458,13 @@ class Catalog:
             if not force:
                 await check_deletion_hold(self._store, name, number, self._get_cluster_time())
                 expected_revisions[admission_key] = admission.revision if admission else ABSENT
+            changed = replace(
+                dataset.record,
+                deletion_count=dataset.record.deletion_count + 1,
+                recent_deletions=(*dataset.record.recent_deletions, number)[-MAX_RECENT_DELETION_COUNT:],
+            )
             if await self._commit(
-                guard, expected_revisions, {dataset.key: dataset.record}, [dataset.get_version_key(number)]
+                guard, expected_revisions, {dataset.key: changed}, [dataset.get_version_key(number)]
             ):
                 keys = list(runs)
                 for start in range(0, len(keys), MAX_TRANSACTION_KEYS):
@@ -509,20 +529,36 @@ class Catalog:
     async def _create_snapshot(self, name: str, record: Record | None) -> DatasetSnapshot:
         if record is None:
             return DatasetSnapshot(name, ABSENT, DatasetRecord(uuid.uuid4().hex), {})
-        snapshot = self._snapshots.get(name)
-        if snapshot is None or snapshot.revision != record.revision:
-            dataset = decode_record(record, DatasetRecord)
-            records = await self._store.get_range(f"versions/{dataset.dataset_id}/")
-            versions = [decode_record(item, VersionRecord) for item in records]
-            numbers = [item.version.number for item in versions]
-            snapshot = DatasetSnapshot(
-                name,
-                record.revision,
-                dataset,
-                dict(zip(numbers, versions, strict=True)),
-                dict(zip(numbers, (item.revision for item in records), strict=True)),
-            )
-            self._snapshots[name] = snapshot
+        if (snapshot := self._snapshots.get(name)) and snapshot.revision == record.revision:
+            return snapshot
+        update = CoalescedCall(functools.partial(self._update_snapshot, name))
+        return await self._updates.setdefault(name, update)()
+
+    async def _update_snapshot(self, name: str) -> DatasetSnapshot:
+        """Read only the new versions, unless the deletions since the last snapshot are unknown."""
+        if (record := await self._store.get(f"datasets/{name}")) is None:
+            return await self._create_snapshot(name, None)
+        dataset, first_number = decode_record(record, DatasetRecord), 1
+        versions: dict[int, VersionRecord] = {}
+        revisions: dict[int, int] = {}
+        if (known := self._snapshots.get(name)) and known.record.dataset_id == dataset.dataset_id:
+            if known.revision == record.revision:
+                return known
+            deletion_count = dataset.deletion_count - known.record.deletion_count
+            if known.revision < record.revision and 0 <= deletion_count <= len(dataset.recent_deletions):
+                versions, revisions = dict(known.versions), dict(known.version_revisions)
+                first_number = known.record.next_number
+                for number in dataset.recent_deletions:
+                    versions.pop(number, None)
+                    revisions.pop(number, None)
+        snapshot = DatasetSnapshot(name, record.revision, dataset, versions, revisions)
+        if first_number < dataset.next_number:
+            prefix = f"versions/{dataset.dataset_id}/"
+            for item in await self._store.get_range(prefix, snapshot.get_version_key(first_number)):
+                version = decode_record(item, VersionRecord)
+                if (number := version.version.number) < dataset.next_number:
+                    versions[number], revisions[number] = version, item.revision
+        self._snapshots[name] = snapshot
         return snapshot
 
     async def _commit(

@@ -214,6 +214,9 @@ class ChunkStore:
         """Return the selected chunks by dataset ID."""
         chunks: dict[str, list[ChunkReference]] = {}
         dataset_ids = [request.dataset_id] if request.dataset_id else self.list_dataset_ids()
+        dataset_ids = [
+            item for item in dataset_ids if request.dataset_range[0] <= item < request.dataset_range[1]
+        ]
         for first_byte in _list_first_bytes(request):
             for dataset_id in dataset_ids:
                 directory = f"{self.root}/{dataset_id}/{first_byte:02x}"

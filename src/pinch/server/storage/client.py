@@ -2,11 +2,14 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from pinch.common.transport.client import REQUEST_TIMEOUT_SECONDS, HttpClient, MetadataClient, decode_message
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_CHUNK_COUNT,
+    MAX_KNOWN_DIGEST_COUNT,
     MAX_REFERENCE_COUNT,
     MAX_VERIFICATION_BYTES,
     Chunk,
@@ -113,8 +116,25 @@ class ChunkClient:
     async def list_chunks(
         self, selection: InventoryRequest, epoch: int = 0, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> Inventory:
-        """An epoch of 0 accepts any."""
-        return decode_message(await self._post("/v1/inventory", selection, epoch, timeout_seconds), Inventory)
+        """An epoch of 0 accepts any. Many known_digests take several requests."""
+        digests = sorted(selection.known_digests.items())
+        (first_id, last_stop_id), pages = selection.dataset_range, []
+        for start in range(0, len(digests) or 1, MAX_KNOWN_DIGEST_COUNT):
+            stop = start + MAX_KNOWN_DIGEST_COUNT
+            stop_id = digests[stop][0] if stop < len(digests) else last_stop_id
+            page = replace(
+                selection, known_digests=dict(digests[start:stop]), dataset_range=(first_id, stop_id)
+            )
+            pages.append(
+                decode_message(await self._post("/v1/inventory", page, epoch, timeout_seconds), Inventory)
+            )
+            first_id = stop_id
+        return Inventory(
+            {dataset_id: chunks for item in pages for dataset_id, chunks in item.chunks.items()},
+            all(item.is_reconciled for item in pages),
+            all(item.is_intact for item in pages),
+            pages[0].quarantined_digests,
+        )
 
     async def _post(
         self,

@@ -1,6 +1,7 @@
 """Backs up and restores the catalog. journal/backup-and-restore.md has the safety argument."""
 
 import math
+import secrets
 import time
 import uuid
 from collections.abc import Collection, Iterator, Mapping
@@ -255,7 +256,13 @@ def _fence_publishes(value: bytes, epoch: int) -> bytes:
     study = msgspec.structs.replace(record.study, change_count=epoch)  # No earlier seal has that value.
     return msgspec.msgpack.encode(
         msgspec.structs.replace(
-            record, collection_epoch=epoch - 1, publishes={}, evicted_publishes={}, study=study
+            record,
+            collection_epoch=epoch - 1,
+            publishes={},
+            evicted_publishes={},
+            study=study,
+            deletion_count=secrets.randbits(62),
+            recent_deletions=(),
         )
     )
 

@@ -54,8 +54,8 @@ class EmbeddedStore(KeyValueStore):
         records = await self._select_records(key.encode(), key.encode() + b"\0")
         return records[0] if records else None
 
-    async def get_range(self, prefix: str) -> list[Record]:
-        return await self._select_records(*get_key_range(prefix))
+    async def get_range(self, prefix: str, first_key: str = "") -> list[Record]:
+        return await self._select_records(*get_key_range(prefix, first_key))
 
     async def _select_records(self, start: bytes, end: bytes) -> list[Record]:
         connection = self._get_connection()

@@ -80,8 +80,8 @@ class KeyValueStore(ABC):
         """Return the record of key, or None if it does not exist."""
 
     @abstractmethod
-    async def get_range(self, prefix: str) -> list[Record]:
-        """Return the records whose key starts with prefix, as of one revision, in UTF-8 key order."""
+    async def get_range(self, prefix: str, first_key: str = "") -> list[Record]:
+        """Return the records from first_key on whose key starts with prefix, as of one revision, in order."""
 
     async def commit(
         self,
@@ -134,6 +134,6 @@ def _validate_transactions(transactions: Sequence[Transaction]) -> None:
         raise UsageError(f"transaction both puts and deletes {sorted(overlap)}")
 
 
-def get_key_range(prefix: str) -> tuple[bytes, bytes]:
+def get_key_range(prefix: str, first_key: str = "") -> tuple[bytes, bytes]:
     """Return the half-open range of encoded keys that start with prefix. UTF-8 never contains 0xFF."""
-    return prefix.encode(), prefix.encode() + b"\xff"
+    return max(prefix.encode(), first_key.encode()), prefix.encode() + b"\xff"

@@ -97,9 +97,9 @@ class EtcdStore(KeyValueStore):
             found = await records.read_range(key.encode(), key.encode() + b"\0")
         return found[0] if found else None
 
-    async def get_range(self, prefix: str) -> list[Record]:
+    async def get_range(self, prefix: str, first_key: str = "") -> list[Record]:
         with self._use_records() as records:
-            return await records.read_range(*get_key_range(prefix))
+            return await records.read_range(*get_key_range(prefix, first_key))
 
     async def _apply_transaction(self, transactions: Sequence[Transaction]) -> list[bool]:
         with self._use_records() as records:
