@@ -108,7 +108,7 @@ async def test_append_asks_another_replica_than_one_that_cannot_read_the_manifes
 
     metadata = SimpleNamespace(addresses=["full", "healthy"], send_request=send_request)
     base = SimpleNamespace(dataset_name="study", number=1, label="study@1")
-    assert await wait_for_inherited_chunks(metadata, base, lambda path: True, 0) == 7
+    assert (await wait_for_inherited_chunks(metadata, base, lambda path: True, 0)).epoch == 7
 
 
 @pytest.mark.parametrize(
