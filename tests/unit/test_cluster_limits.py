@@ -152,4 +152,4 @@ async def test_append_asks_another_replica_than_one_that_is_cut_off():
 
     metadata = SimpleNamespace(addresses=["cut off", "connected"], send_request=send_request)
     base = SimpleNamespace(dataset_name="study", number=1, label="study@1")
-    assert await wait_for_inherited_chunks(metadata, base, lambda path: True, 0) == 7
+    assert (await wait_for_inherited_chunks(metadata, base, lambda path: True, 0)).epoch == 7
