@@ -1,6 +1,7 @@
 """`pinch save` into a Zarr array whose metadata a later version has rewritten."""
 
 import json
+import math
 import shlex
 
 import pytest
@@ -31,6 +32,11 @@ def create_metadata_script(name, metadata):
         ("filters", [{"id": "delta", "astype": "<i2"}], [{"id": "delta", "astype": "<i4"}], False),
         ("codecs", [{"name": "bytes"}, "crc32c"], [LITTLE_ENDIAN, {"name": "crc32c"}], True),
         ("codecs", [LITTLE_ENDIAN], [BIG_ENDIAN], False),
+        ("fill_value", 0, -1, False),
+        ("fill_value", 0, 0.0, True),
+        ("attributes", {"_FillValue": -9999}, {"_FillValue": -32768}, False),
+        ("attributes", {"units": "days since 2000-01-01"}, {"units": "days since 2020-01-01"}, False),
+        ("attributes", {"missing_value": math.nan}, {"missing_value": math.nan, "note": "new"}, True),
         (
             "chunk_key_encoding",
             {"name": "default"},

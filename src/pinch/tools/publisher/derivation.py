@@ -52,6 +52,8 @@ def parse_version_path(text: str, option: str) -> bytes:
 class DerivedManifestWriter(ManifestWriter, abc.ABC):
     """Keeps the source's items, so that they can be merged into any number of successive bases."""
 
+    retimed_count = 0  # The directories of the last base that a run has given another mtime.
+
     async def select_edits(
         self, base: VersionTree | None, find_tree: Callable[[str], VersionTree | None]
     ) -> None:

@@ -222,7 +222,10 @@ class DerivedDraft(Draft):
 
     async def compare_trees(self, versions: list[Version], root: PageReference) -> ChangeSummary | None:
         """`select_edits` has checked for conflicts."""
-        return await summarize_changes(*self._open_trees(versions[-1], root), True, None)
+        changes = await summarize_changes(*self._open_trees(versions[-1], root), True, None)
+        if changes == ChangeSummary():  # A directory's time counts only if it is a result.
+            changes.directory_count = self.manifest.retimed_count
+        return changes
 
     def get_first_number(self, latest: Version, root: PageReference) -> int:
         """A change to the latest version is complete only if the latest has it."""

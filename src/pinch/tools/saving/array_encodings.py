@@ -17,7 +17,11 @@ ARRAY_METADATA_NAMES = (b".zarray", b"zarr.json")
 # The encoding fields of Zarr 2 and 3. A later version may change the shape and add attributes.
 ENCODING_FIELDS = ("dtype", "chunks", "compressor", "filters", "order")
 ENCODING_FIELDS_3 = ("data_type", "chunk_grid", "chunk_key_encoding", "codecs")
-PACKING_ATTRIBUTES = ("scale_factor", "add_offset")  # xarray applies them to the stored values.
+# xarray applies them to the stored values.
+PACKING_ATTRIBUTES = (
+    *("scale_factor", "add_offset", "_FillValue", "missing_value"),
+    *("units", "calendar", "_Unsigned", "_Encoding", "dtype"),
+)
 ENCODING_FILE_NAMES = (*ARRAY_METADATA_NAMES, b".zattrs")
 SELF_DESCRIBING_CODECS = ("blosc", "bz2", "gzip", "lz4", "zlib", "zstd")  # Their decoders take no parameter.
 DEFAULT_PARAMETERS = (  # Writers differ in whether they store these.
@@ -104,6 +108,7 @@ async def _read_encoding(read_file: Callable[[bytes], Awaitable[bytes]], path: b
     return [
         *(_normalize_field(metadata.get(name) or None) for name in ENCODING_FIELDS + ENCODING_FIELDS_3),
         metadata.get("dimension_separator") or ".",
+        metadata.get("fill_value"),  # A chunk that has only that value is not stored.
         *map(attributes.get, PACKING_ATTRIBUTES),
     ]
 

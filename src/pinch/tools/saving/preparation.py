@@ -71,7 +71,7 @@ async def prepare_save(
         origin = history.find_tree(directory.run.manifest_digest) if name == run_name else None
         run_tree = origin
         if directory.state is None:
-            view = await compute_results_view(origin, directory.files, source.prefix)
+            view = await compute_results_view(origin, directory, source.prefix)
         else:
             run_history = history
             if name != run_name:
@@ -80,7 +80,7 @@ async def prepare_save(
                 )
             if (run_tree := run_history.find_tree(directory.run.manifest_digest)) is None:
                 raise create_missing_origin_error(directory.run)
-            view = await compute_output_view(run_tree, directory.files, directory.state.changes, selection)
+            view = await compute_output_view(run_tree, directory.files, directory.state, selection)
             if paths := await list_outside_changes(view, run_tree, selection):
                 parents = list_parents(paths)
                 roots = {*paths, *(parents & view.replaced_roots)}

@@ -29,14 +29,16 @@ async def complete_edits(
     base: VersionTree | None,
     edits: Mapping[bytes, Entry | None],
     parent_modes: Mapping[bytes, int],
+    directory_times: Mapping[bytes, int],
     time_ns: int,
 ) -> dict[bytes, Entry | None]:
     """Return `edits`, in which None removes a path, with the changes that keep the tree valid.
 
-    Missing parents are created, a removed directory stays if it keeps a child, and one that gains or loses
-    a child gets the mtime `time_ns`. Raises UsageError if a path that stays would be below a file.
+    Missing parents are created, and a removed directory stays if it keeps a child. A directory gets its mtime
+    from `directory_times`, or else `time_ns` if it gains or loses a child. Raises UsageError if a path that
+    stays would be below a file.
     """
-    old = await find_entries(base, {b"", *edits, *list_parents(edits)})
+    old = await find_entries(base, {b"", *edits, *list_parents(edits), *directory_times})
     result = {path: entry for path, entry in edits.items() if entry or path in old}
     lost_directories = {path for path in result if _is_directory(old.get(path)) > _is_directory(result[path])}
     roots = [path for path in lost_directories if os.path.dirname(path) not in lost_directories]
@@ -56,9 +58,11 @@ async def complete_edits(
                 "would be no directory. Save that whole path, with no exclusion in it"
             )
     touched_paths = {os.path.dirname(path) for path, entry in result.items() if not (entry and path in old)}
-    for path in {*result, *touched_paths}:
+    for path in {*result, *touched_paths, *directory_times}:
         old_entry, entry = old.get(path), result.get(path, old.get(path))
-        if old_entry and entry and _is_directory(old_entry) and _is_directory(entry):
+        if entry and _is_directory(entry) and path in directory_times:
+            result[path] = replace(entry, mtime_ns=directory_times[path])
+        elif old_entry and entry and _is_directory(old_entry) and _is_directory(entry):
             mtime_ns = max(time_ns, old_entry.mtime_ns + 1) if path in touched_paths else old_entry.mtime_ns
             result[path] = replace(entry, mtime_ns=mtime_ns)
     return result

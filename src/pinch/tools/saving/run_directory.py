@@ -10,6 +10,7 @@ from typing import NamedTuple
 from urllib.parse import unquote_to_bytes
 
 import msgspec
+from msgspec.structs import replace
 
 from pinch.common.errors import UsageError
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS
@@ -129,6 +130,8 @@ def _load_directory(path: str, report: RecordedRun | None, accepts_unrecorded: b
             f"cannot save {path}: run {run.run_id} has failed with status {run.exit_status}. "
             f"Run the analysis again. If the content is right, {adoption}"
         )
+    if state:
+        files = (replace(file, mode=state.get_mode(file.path, file.mode)) for file in files)
     return RunDirectory(path, run, {unquote_to_bytes(file.path): file for file in files}, state)
 
 

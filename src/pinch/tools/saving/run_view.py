@@ -11,9 +11,10 @@ from pinch.model.manifest import join_path
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.stored_files import FileFingerprint, iterate_subtrees, load_states
 from pinch.tools.saving.replacement import DIRECTORY_MODE, list_parents
+from pinch.tools.saving.run_directory import RunDirectory
 from pinch.tools.saving.selection import SaveScope
 from pinch.worker.outputs.record import RecordedFile, compute_file_digest
-from pinch.worker.outputs.state import OutputChange
+from pinch.worker.outputs.state import OutputChange, OutputState
 
 
 class RunView(NamedTuple):
@@ -22,28 +23,34 @@ class RunView(NamedTuple):
     files: dict[bytes, FileFingerprint | None]  # What the run has written, and None for what it has deleted.
     changed_paths: set[bytes]  # The paths that differ from the run's version.
     replaced_roots: set[bytes]  # What the run has removed or rewritten as a whole.
+    directory_times: dict[bytes, int]  # The mtime_ns of each directory that the run has created or changed.
 
 
 async def compute_results_view(
-    origin: VersionTree | None, recorded_files: dict[bytes, RecordedFile], directory: bytes
+    origin: VersionTree | None, results: RunDirectory, directory: bytes
 ) -> RunView:
     """Return the view in which `directory` has exactly the results."""
     files: dict[bytes, FileFingerprint | None] = {
         path: None async for path in iterate_subtrees(origin, [directory])
     }
     files[directory] = FileFingerprint(DIRECTORY_MODE, compute_file_digest([]))
-    for path, file in recorded_files.items():
-        files[join_path(directory, path)] = FileFingerprint(file.mode, file.digest)
-    return RunView(files, set(files), {directory})
+    times = {directory: os.stat(results.path).st_mtime_ns}
+    for path, file in results.files.items():
+        files[path := join_path(directory, path)] = FileFingerprint(file.mode, file.digest)
+        if stat.S_ISDIR(file.mode):
+            times[path] = file.mtime_ns
+    return RunView(files, set(files), {directory}, times)
 
 
 async def compute_output_view(
     origin: VersionTree,
     recorded_files: dict[bytes, RecordedFile],
-    changes: list[OutputChange],
+    state: OutputState,
     selection: SaveScope,
 ) -> RunView:
     """Return what the run saw under {data}. Raises UsageError for a change that a save cannot represent."""
+    changes = state.changes
+    times = {unquote_to_bytes(path): mtime_ns for path, mtime_ns in state.directory_times.items()}
     hidden_roots = {unquote_to_bytes(change.path) for change in changes if change.source is None}
     hidden_roots |= {path for path, file in recorded_files.items() if not stat.S_ISDIR(file.mode)}
     files: dict[bytes, FileFingerprint | None] = {
@@ -56,14 +63,16 @@ async def compute_output_view(
         # The output directory's copy of one of the version's directories only holds the files below it.
         is_inherited = path in old_states and path not in hidden_paths and stat.S_ISDIR(old_states[path].mode)
         files[path] = old_states[path] if is_inherited else FileFingerprint(file.mode, file.digest)
+        if stat.S_ISDIR(file.mode) and not is_inherited:
+            times[path] = file.mtime_ns
     for path, change in moved.items():
         if selection.is_excluded(path):
             continue
         if not stat.S_ISDIR(change.mode) or change.source != change.path or path in hidden_paths:
             raise UsageError(_describe_unsupported_change(path, change))
         files[path] = old_states[path]._replace(mode=change.mode)
-    changed_paths = {path for path, state in files.items() if not state or state != old_states.get(path)}
-    return RunView(files, changed_paths, hidden_roots)
+    changed_paths = {path for path, item in files.items() if not item or item != old_states.get(path)}
+    return RunView(files, changed_paths, hidden_roots, times)
 
 
 def _describe_unsupported_change(path: bytes, change: OutputChange) -> str:

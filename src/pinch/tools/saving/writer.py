@@ -13,9 +13,15 @@ from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.derivation import DerivedManifestWriter
 from pinch.tools.publisher.manifest_merge import Edit
 from pinch.tools.publisher.manifest_writer import ManifestSummary
-from pinch.tools.publisher.provenance import WriterRun, copy_items, create_items, displace_attributions
+from pinch.tools.publisher.provenance import (
+    WriterRun,
+    copy_items,
+    create_items,
+    displace_attributions,
+    load_writers,
+)
 from pinch.tools.publisher.source import Piece
-from pinch.tools.publisher.stored_files import iterate_stored_files, load_states
+from pinch.tools.publisher.stored_files import find_entries, iterate_stored_files, load_states
 from pinch.tools.saving.plan import SaveEdits, SavePlan, TreeFinder
 from pinch.tools.saving.replacement import complete_edits, list_parents, write_manifest
 from pinch.tools.saving.source import CHANGED_PROBLEM, create_file_error
@@ -69,6 +75,16 @@ class SaveWriter(DerivedManifestWriter):
                 edits[path] = Entry(state.mode, 0, mtime_ns)
             else:
                 edits[path] = self._entries[path] if state else None
+        old_entries = await find_entries(base, {*files, *self._plan.view.directory_times})
+        origin_entries = await find_entries(origin, old_entries)
+        later_paths = {path for path, entry in old_entries.items() if entry != origin_entries.get(path)}
+        times = self._select_directory_times(old_entries, later_paths)
+        retimed_paths = {
+            path for path, entry in old_entries.items() if times.get(path, entry.mtime_ns) != entry.mtime_ns
+        }
+        self.retimed_count = len(retimed_paths - later_paths)
+        if base and await self._is_repeated(base, edits, old_entries, later_paths):
+            return ManifestSummary(base.version.root, base.version.size, base.version.file_count)
         # Only a task owns its directories. A save's may hold other runs' files.
         states_by_path = {
             path: state
@@ -94,8 +110,48 @@ class SaveWriter(DerivedManifestWriter):
         items = heapq.merge(
             self._iterate_content_items(), sorted(other_items, key=itemgetter(0)), key=itemgetter(0)
         )
-        edits = await complete_edits(base, edits, modes, self.time_ns)
+        edits = await complete_edits(base, edits, modes, times, self.time_ns)
         return await write_manifest(base, edits, items, ManifestBuilder(self._add_page))
+
+    def _select_directory_times(
+        self, old_entries: dict[bytes, Entry], later_paths: set[bytes]
+    ) -> dict[bytes, int]:
+        """Return the run's times for the saved directories and for the parents of saved paths.
+
+        `later_paths` have changed since the run's version. The time of such a parent only increases.
+        """
+        selection, times = self._plan.source.selection, {}
+        parents = list_parents(self._edits.files) | ({b""} if self._edits.files else set())
+        for path, mtime_ns in self._plan.view.directory_times.items():
+            if selection.is_named(path) and not selection.is_excluded(path):
+                times[path] = mtime_ns
+            elif path in parents:
+                old_ns = old_entries[path].mtime_ns if path in later_paths else mtime_ns - 1
+                times[path] = mtime_ns if mtime_ns > old_ns else max(self.time_ns, old_ns + 1)
+        return times
+
+    async def _is_repeated(
+        self,
+        base: VersionTree,
+        edits: dict[bytes, Entry | None],
+        old_entries: dict[bytes, Entry],
+        later_paths: set[bytes],
+    ) -> bool:
+        """Whether `base` has this save already. Since then, other runs may have saved equal files."""
+        if (
+            self._edits.restored_paths
+            or self.retimed_count
+            or not await load_writers(base, [self._writer.compute_id()])
+        ):
+            return False
+        states = await load_states(base, edits)
+        return all(
+            states.get(path) == self._edits.files[path]
+            and (
+                entry is None or stat.S_ISDIR(entry.mode) or path in later_paths or entry == old_entries[path]
+            )
+            for path, entry in edits.items()
+        )
 
     async def load_chunk(self, reference: ChunkReference) -> bytes:
         if location := self._restored_locations.get(reference):

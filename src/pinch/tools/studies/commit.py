@@ -236,7 +236,10 @@ class StudyWriter(DerivedManifestWriter):
 
     async def derive_manifest(self, base: VersionTree | None) -> ManifestSummary:
         self.time_ns = time.time_ns()
-        edits = await complete_edits(base, self._edits, {}, self.time_ns)
+        times = {
+            path: item.mtime_ns for path, item in self._edits.items() if item and stat.S_ISDIR(item.mode)
+        }
+        edits = await complete_edits(base, self._edits, {}, times, self.time_ns)
         return await write_manifest(base, edits, self._items, ManifestBuilder(self._add_page))
 
     async def load_chunk(self, reference: ChunkReference) -> bytes:

@@ -84,7 +84,7 @@ def upload_results(
             async def prepare_upload() -> PublishRegistration:
                 return decode_message(await send_request(f"{task.study_path}/uploads"), PublishRegistration)
 
-            view = await compute_results_view(None, directory.files, prefix)
+            view = await compute_results_view(None, directory, prefix)
             resolver = RunResolver(source, view, None)
             resolved = await resolver.resolve_references(references, metadata, task.timeout_seconds)
             plan = SavePlan(source, view, False, False, resolved)

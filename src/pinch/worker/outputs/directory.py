@@ -72,6 +72,7 @@ class OutputDirectory:
             self._existing_ancestor = os.path.dirname(self._existing_ancestor)
         self.locks: list[int] = []  # The descriptors, which a mount's owner shares with its server.
         self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
+        self.modes: dict[str, int] = {}  # As in State.
         self._has_unknown_inputs = False
         self._previous_writer_id: str | None = None  # None if this mount has found no state.
         self._expected_writer_id: str | None = None  # While this mount has no state of its own.
@@ -231,6 +232,7 @@ class OutputDirectory:
     ) -> None:
         state = OutputState(FORMAT_VERSION, version.label, version.manifest_digest, changes)
         state.directory_times, state.pending_step = directory_times, pending_step
+        state.modes = self.modes
         self._check_writer()
         self._write_state(state)
 

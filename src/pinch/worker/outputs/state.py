@@ -15,7 +15,7 @@ from pinch.worker.outputs.snapshot import (
     sync_path,
 )
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Version 1 lacks OutputState.modes.
 STATE_NAME = f"{STATE_DIRECTORY_NAME}/changes.json"
 MAX_LISTED_PATH_COUNT = 10
 
@@ -57,6 +57,12 @@ class OutputState(msgspec.Struct, omit_defaults=True):
     records_results: bool = False  # A successful run of the writer's release leaves results.json.
     directory_times: dict[str, int] = {}  # The changed mtime_ns of the version's directories, by path.
     pending_step: PendingStep | None = None
+    modes: dict[str, int] = {}  # By path, of the new entries that are stored with another mode.
+
+    def get_mode(self, quoted_path: str, stored_mode: int) -> int:
+        """Return the mode under the mount, unless the stored entry has been replaced outside a mount."""
+        mode = self.modes.get(quoted_path, stored_mode)
+        return stored_mode if (mode ^ stored_mode) & ~0o7700 else mode
 
 
 def load_state(directory: str) -> OutputState | None:
@@ -67,7 +73,7 @@ def load_state(directory: str) -> OutputState | None:
     except (FileNotFoundError, NotADirectoryError):
         return None
     state = msgspec.json.decode(first_line, type=OutputState)
-    if state.format_version != FORMAT_VERSION:
+    if state.format_version not in (1, FORMAT_VERSION):
         raise msgspec.DecodeError(
             f"{file.name} has the unsupported format version {state.format_version}: upgrade Pinch"
         )

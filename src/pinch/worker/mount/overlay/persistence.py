@@ -12,7 +12,7 @@ from pinch.model.manifest import join_path
 from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
 from pinch.worker.mount.overlay.records import iterate_changes
 from pinch.worker.mount.overlay.retained_files import RetainedFiles
-from pinch.worker.mount.overlay.tree import Overlay
+from pinch.worker.mount.overlay.tree import Overlay, get_stored_mode
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, sync_path
 from pinch.worker.outputs.state import OutputChange
 
@@ -54,6 +54,17 @@ def sync_output(overlay: Overlay) -> None:
         list(executor.map(sync_nodes, shares))
 
 
+def list_unstored_modes(overlay: Overlay) -> dict[str, int]:
+    """Return by quoted path the modes that the output directory lacks even after `sync_output`."""
+    return {
+        quote_from_bytes(join_path(parent.path, name)): node.mode
+        for node in overlay.nodes.values()
+        if not node.source
+        and stat.S_IMODE(node.mode | stat.S_IWUSR * (not node.is_directory)) != get_stored_mode(node.mode)
+        for parent, name in node.links
+    }
+
+
 def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> str | None:
     """Save everything and return a summary. If nothing differs from the version, leave nothing.
 
@@ -64,6 +75,8 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
     # A record states whether its path is replaced, which changes without a write of the state.
     directories = (node for node in overlay.version_nodes.values() if node.is_directory)
     overlay.has_unsaved_changes |= overlay.has_changes and any(node.hidden_names for node in directories)
+    if overlay.has_changes and (modes := list_unstored_modes(overlay)) != overlay.output.modes:
+        overlay.output.modes, overlay.has_unsaved_changes = modes, True
     overlay.save_changes(includes_times=True)
     for node in overlay.nodes.values():
         # A read-only handle of the version's file is not counted if it precedes the first change.
@@ -106,7 +119,7 @@ def restore_overlay(overlay: Overlay) -> None:
     state = overlay.output.load_earlier_state()
     if state is None:
         return
-    overlay.has_state = True
+    overlay.has_state, overlay.output.modes = True, state.modes
     # Parents come first. For one path, a deletion precedes what replaces it, and ordinary files come last.
     changes = [
         (unquote_to_bytes(change.path), int(change.source is not None), change) for change in state.changes
@@ -131,7 +144,8 @@ def restore_overlay(overlay: Overlay) -> None:
         elif (node := overlay.get_child(parent, name)) and node.is_directory and stat.S_ISDIR(item.st_mode):
             node.is_stored = True
         else:
-            node = linked_nodes.get(item.st_ino) or overlay.add_stored_node(item, item.st_mode)
+            mode = state.get_mode(quote_from_bytes(path), item.st_mode)
+            node = linked_nodes.get(item.st_ino) or overlay.add_stored_node(item, mode)
             if item.st_nlink > 1 and not node.is_directory:
                 linked_nodes[item.st_ino] = node
             parent.detach_child(name)
