@@ -195,7 +195,6 @@ def test_job_that_outlasts_the_timeout_is_killed_and_named(cluster, label, start
     [
         (["--kill-background"], "exit 0", 0),
         (["--kill-background"], "exit 3", 3),
-        (["--background-timeout", "0"], "exit 3", 3),
     ],
 )
 def test_killed_job_keeps_the_status(cluster, label, start_job, options, ending, status):

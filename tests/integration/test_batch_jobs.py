@@ -49,7 +49,9 @@ def test_preempted_job_without_root_leaves_nothing_after_its_requeue(
                 os.kill(process_id, signal_number)
         job.communicate()
         wait_until(lambda: not cgroup.get_process_ids())
-    (results_directory,) = job_directory.iterdir()  # The user's home directory is not writable.
+    lock_file, results_directory = sorted(job_directory.iterdir())  # The home directory is not writable.
+    assert lock_file.name == f".pinch-lock-{results_directory.name}"
+    lock_file.unlink()
     results_directory.rmdir()
     assert subprocess.check_output([*command, "cat", "{data}/data.bin"], env=environment) == CONTENT
     wait_until(lambda: not os.listdir(job_directory))

@@ -27,6 +27,8 @@ ALL_FACTS = [
         (None, "an outside use"),
         PROCESS_LISTS,
         (False, True),
+        (None, "a signal"),
+        (None, "an inner run"),
     )
 ]
 
@@ -36,13 +38,18 @@ def has_lost_work(facts):
     return has_writer or (JOB in facts.killed_processes and not facts.kills_background)
 
 
+def has_loss(facts):
+    is_interrupted = facts.interruption and not facts.analysis_status
+    return bool(facts.write_failure or has_lost_work(facts) or facts.inner_run_loss or is_interrupted)
+
+
 def test_status_is_that_of_the_first_rule_that_applies():
     for facts in ALL_FACTS:
         rules = [
             (facts.read_failure or facts.outside_use, ("unavailable", 69)),
             (facts.write_failure, ("failed", 74)),
             (facts.analysis_status, ("failed", facts.analysis_status)),
-            (has_lost_work(facts), ("failed", 74)),
+            (has_loss(facts), ("failed", 74)),
             (True, ("succeeded", 0)),
         ]
         assert decide_exit_status(facts)[:2] == next(result for applies, result in rules if applies), facts
@@ -51,14 +58,14 @@ def test_status_is_that_of_the_first_rule_that_applies():
 def test_failure_names_each_cause_that_makes_the_output_unusable():
     for facts in ALL_FACTS:
         verdict = decide_exit_status(facts)
-        has_loss = bool(facts.write_failure or (has_lost_work(facts) and not facts.analysis_status))
-        assert bool(verdict.failure) == bool(facts.read_failure or facts.outside_use or has_loss), facts
-        assert verdict.is_output_intact == bool(facts.outside_use and not (facts.read_failure or has_loss))
+        is_lost = has_loss(facts)
+        assert bool(verdict.failure) == bool(facts.read_failure or facts.outside_use or is_lost), facts
+        assert verdict.is_output_intact == bool(facts.outside_use and not (facts.read_failure or is_lost))
         if facts.read_failure:
             assert verdict.failure == facts.read_failure
         elif verdict.failure:
             assert all(text in verdict.failure for text in (facts.write_failure, facts.outside_use) if text)
-            if has_loss and not facts.write_failure:
+            if has_lost_work(facts) and not facts.write_failure:
                 assert "11 (job)" in verdict.failure or "13 (writer)" in verdict.failure, facts
 
 

@@ -7,12 +7,10 @@ import signal
 import time
 from typing import BinaryIO, NoReturn
 
-import msgspec
-
 from pinch.cli import fail_enclosing_run, is_parent_shell
+from pinch.cli._run_report import RunReporter
 from pinch.common.config import convert_client_file
 from pinch.common.errors import PinchError, UnavailableError, UsageError
-from pinch.common.system.notices import print_notice
 from pinch.model.names import parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.earlier_runs import describe_inputs
@@ -21,7 +19,7 @@ from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.memory_access import create_memory_scope
 from pinch.worker.ipc.messages import Failure, Report
 from pinch.worker.ipc.settings import AgentSettings
-from pinch.worker.reports.history import create_run_id, record_run
+from pinch.worker.reports.history import create_run_id
 from pinch.worker.run.plan import RunOptions, create_plan
 from pinch.worker.run.run import launch_run
 from pinch.worker.run.spare_agent import read_client_file_once
@@ -49,7 +47,7 @@ def run_command(
 ) -> NoReturn:
     """Exit the process, or raise PinchError. The parameters are those of OPTIONS."""
     started_at, run_id = time.time() - time.process_time(), create_run_id()  # Before the imports.
-    task = None
+    task, reporter = None, RunReporter(report_file, analysis, started_at, run_id)
     try:
         options = RunOptions(
             reference,
@@ -68,7 +66,7 @@ def run_command(
         if study is not None or task_name is not None:
             from pinch.tools.studies.task import TaskLauncher
 
-            task = TaskLauncher(study, task_name, options, run_id)
+            task = TaskLauncher(study, task_name, started_at)
         resolve_max_fetch(max_fetch, 0, 0)
         if math.isnan(stall_timeout):
             raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
@@ -88,35 +86,24 @@ def run_command(
         report_path = (
             f"/proc/self/fd/{report_file.fileno()}" if report_file else None
         )  # `name` can be an int.
-        report, is_ended_by_terminal = launch_run(plan, settings, run_id, started_at, report_path, task)
+        report, is_ended_by_terminal = launch_run(
+            plan, settings, run_id, started_at, report_path, reporter, task
+        )
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
         if task:
-            task.end_attempt(report, started_at)
-        write_report(record_run(report, analysis, started_at, run_id), report_file)
+            task.end_attempt(report, None)
+        reporter.write_report(report)
+        reporter.add_to_history()
         raise
-    if task:
-        task.end_attempt(report, started_at)
     with contextlib.suppress(OSError):  # Standard error is closed or full.
         os.write(2, f"{report.format_summary()}\n".encode(errors="backslashreplace"))
     if report.status == "unavailable":
         fail_enclosing_run(UnavailableError(f"a nested run has failed: {report.failure}"))
-    is_written = write_report(record_run(report, analysis, started_at, run_id), report_file)
+    reporter.add_to_history()
     if (is_ended_by_terminal or report.exit_status == 128 + signal.SIGINT) and is_parent_shell():
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
         signal.raise_signal(signal.SIGINT)
     # Finalizing the interpreter would add to every run's time.
-    os._exit(report.exit_status or (0 if is_written else os.EX_IOERR))
-
-
-def write_report(report: Report, file: BinaryIO | None) -> bool:
-    """Return False after an error, which is printed."""
-    if file is not None:
-        try:
-            with open(file.fileno(), "wb", closefd=False) as output:  # `file` would flush again at exit.
-                output.write(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-        except OSError as error:
-            print_notice(f"cannot write the report {file.name}: {error.strerror}")
-            return False
-    return True
+    os._exit(report.exit_status)

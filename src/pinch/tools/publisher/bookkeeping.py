@@ -4,11 +4,14 @@ import codecs
 import contextlib
 import os
 import re
+import shlex
 from urllib.parse import unquote_to_bytes
 
 import msgspec
 
+from pinch.worker.ipc.enclosing_run import list_enclosing_addresses
 from pinch.worker.outputs.record import OUTPUT_RECORD_NAME, RESULTS_RECORD_NAME, load_record
+from pinch.worker.outputs.results import LOCK_NAME_PREFIX, MAX_NAME_BYTES, get_lock_path, has_entries
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
 from pinch.worker.outputs.state import OutputState, format_adopt_command, load_state
 
@@ -58,8 +61,10 @@ def find_cluster_problem(directory: bytes, name: bytes) -> str | None:
 
 
 def find_failed_run_problem(directory: bytes) -> str | None:
-    """Return why `directory` must not be published, if its record is that of a failed run."""
+    """Return why `directory` must not be published, if a run that has not succeeded has written it."""
     path = os.fsdecode(directory).rstrip("/")
+    if problem := find_unfinished_run_problem(os.fsencode(path)):
+        return problem
     for record_name in (RESULTS_RECORD_NAME, OUTPUT_RECORD_NAME):
         record = load_record(path, record_name) if os.path.isfile(f"{path}/{record_name}") else None
         if record and record.run.exit_status:
@@ -68,6 +73,27 @@ def find_failed_run_problem(directory: bytes) -> str | None:
                 f"run it again, exclude it, or accept it with `{format_adopt_command(path)}`"
             )
     return None
+
+
+def find_unfinished_run_problem(directory: bytes) -> str | None:
+    """A run's own command may publish its results, and then states that they are complete."""
+    lock_path = get_lock_path(directory)
+    if not (os.path.isfile(lock_path) and has_entries(directory)):
+        return None
+    with contextlib.suppress(OSError), open(lock_path, "rb") as file:
+        if os.fsdecode(file.read(MAX_SIGNATURE_BYTES)) in list_enclosing_addresses():
+            return None
+    return (
+        "it is the results directory of a run that was killed or has not ended: run it again, or exclude it. "
+        f"If that run has ended and the files are right, run: rm {shlex.quote(os.fsdecode(lock_path))}"
+    )
+
+
+def list_locked_directories(lock_path: bytes) -> list[bytes]:
+    """Return the names of the results directories that may have `lock_path`, which truncates a long one."""
+    parent, name = os.path.split(lock_path)
+    names = os.listdir(parent) if len(name) == MAX_NAME_BYTES else [name[len(LOCK_NAME_PREFIX) :]]
+    return [item for item in names if item and get_lock_path(item) == name]
 
 
 class OutputError(Exception):

@@ -3,7 +3,8 @@
 import os
 
 from pinch.tools.publisher.exclusions import Exclusions
-from pinch.worker.outputs.record import RESULTS_RECORD_NAME
+from pinch.worker.outputs.record import PENDING_RECORD_NAME, RESULTS_RECORD_NAME
+from pinch.worker.outputs.results import LOCK_NAME_PREFIX
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
 
 MAX_LISTED_PATH_COUNT = 5
@@ -42,7 +43,8 @@ class PathFilter:
 
     def _is_state(self, path: bytes) -> bool:
         name = os.fsdecode(path.rpartition(b"/")[2])
-        return name in (STATE_DIRECTORY_NAME, RESULTS_RECORD_NAME)
+        own_names = (STATE_DIRECTORY_NAME, RESULTS_RECORD_NAME, PENDING_RECORD_NAME)
+        return name in own_names or name.startswith(LOCK_NAME_PREFIX)
 
     def _is_skipped_repository(self, path: bytes) -> bool:
         return not self._includes_git and is_git_repository(path)

@@ -14,7 +14,9 @@ from pinch.tools.publisher.bookkeeping import (
     describe_partial_path,
     find_cluster_problem,
     find_failed_run_problem,
+    find_unfinished_run_problem,
     is_partial_file,
+    list_locked_directories,
     list_partial_paths,
 )
 from pinch.tools.publisher.digest_cache import get_cache_directory
@@ -29,6 +31,7 @@ from pinch.tools.publisher.source import (
 )
 from pinch.tools.publisher.symlinks import ExcludedTargetError, LinkClassifier
 from pinch.worker.outputs.record import RESULTS_RECORD_NAME
+from pinch.worker.outputs.results import LOCK_NAME_PREFIX
 from pinch.worker.reports.history import get_history_directory
 
 ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
@@ -83,6 +86,11 @@ class SourceFilter(PathFilter):
             problem = self._find_output_problem(directory, is_matched)
         elif name == os.fsencode(RESULTS_RECORD_NAME):
             problem = find_failed_run_problem(os.path.join(self._root, directory))
+        elif name.startswith(os.fsencode(LOCK_NAME_PREFIX)):
+            for item in list_locked_directories(os.path.join(self._root, path)):
+                if not (problem or self.exclusions.is_excluded(item_path := os.path.join(directory, item))):
+                    problem = find_unfinished_run_problem(os.path.join(self._root, item_path))
+            directory = item_path if problem else directory
         elif name.startswith(b".pinch-") and is_partial_file(name):
             problem = describe_partial_file(name)
         if problem:

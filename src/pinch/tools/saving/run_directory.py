@@ -141,5 +141,7 @@ def describe_writer(directory: RunDirectory, user: str) -> WriterRun:
     if len(command) > MAX_COMMAND_CHARACTERS:
         command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
     inputs = run.input_versions | (state.input_versions if state else {})
-    has_earlier_runs = state is not None and (state.previous_writer_id is not None or not state.writer_run_id)
+    has_earlier_runs = run.has_earlier_runs or (
+        state is not None and (state.previous_writer_id is not None or not state.writer_run_id)
+    )
     return WriterRun(run.run_id, inputs, command, user, run.ended_at, has_earlier_runs, run.is_adopted)

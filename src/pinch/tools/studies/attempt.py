@@ -33,6 +33,7 @@ REQUEST_TIMEOUT_SECONDS = 10  # For a renewal or a failure report. Without them,
 # The uploader's imports then overlap the analysis, but hold their memory meanwhile (journal/studies.md).
 MIN_EARLY_IMPORT_MEMORY_BYTES = 1 << 30
 KILLED_OUTCOME = Outcome(128 + signal.SIGKILL, failure="its `pinch run` was killed")
+INTERRUPTION_FAILURE = "a signal has interrupted the task before its results were recorded"
 
 
 class AttemptProcess:
@@ -50,6 +51,7 @@ class AttemptProcess:
         self._log_path, self._log_descriptor = log_path, log_descriptor
         self._registration: bytes | None = None  # Encoded, since a large cluster's placement is large.
         self._tls_context = create_client_context(config.ca_certificate)
+        self._outcome = Outcome(0)  # The run's, once it has ended.
         self._machine = socket.gethostname()[:64].encode(errors="replace").decode()
 
     def serve_launcher(self) -> None:
@@ -63,6 +65,7 @@ class AttemptProcess:
             importlib.import_module("pinch.tools.studies.upload")
         if not isinstance(end := self._receive_message(), RunEnd):
             self._exit_after_kill()
+        self._outcome = end.outcome
         if end.outcome.exit_status:
             self._record_failure(end.outcome)
             self._exit_process(None)
@@ -90,10 +93,18 @@ class AttemptProcess:
 
     def _watch_launcher(self, attempt: Attempt) -> None:
         poller = select.poll()
-        poller.register(self._launcher, select.POLLHUP)
-        while not poller.poll(1000 * attempt.renewal_interval_seconds * random.uniform(0.8, 1)):
+        poller.register(self._launcher, select.POLLRDHUP)
+        while not (events := poller.poll(1000 * attempt.renewal_interval_seconds * random.uniform(0.8, 1))):
             with contextlib.suppress(PinchError):  # A superseded analysis is not interrupted.
                 self._send_request("/renewal", self._task.task_name)
+        if not events[0][1] & select.POLLHUP:  # The launcher has got a signal, and awaits the outcome.
+            outcome = msgspec.structs.replace(
+                self._outcome, exit_status=os.EX_IOERR, failure=INTERRUPTION_FAILURE
+            )
+            if self._record_failure(outcome):
+                self._exit_process(PinchError(INTERRUPTION_FAILURE))
+            poller.modify(self._launcher, select.POLLHUP)
+            poller.poll()
         self._exit_after_kill()
 
     async def _begin_attempt(self) -> Attempt:
@@ -122,13 +133,15 @@ class AttemptProcess:
     def _open_client(self) -> contextlib.closing[MetadataClient]:
         return contextlib.closing(MetadataClient(self._config.metadata_addresses, self._tls_context))
 
-    def _record_failure(self, outcome: Outcome) -> None:
+    def _record_failure(self, outcome: Outcome) -> bool:
+        """Return False if the attempt has ended already, or is superseded."""
         try:
             self._send_request("/end", AttemptEnd(self._task.task_name, outcome))
         except NotFoundError:
-            pass
+            return False
         except PinchError as error:
             print_notice(f"cannot record the task's failure, so it will be shown as lost: {error}")
+        return True
 
     def _send_request(self, path_suffix: str, message: object) -> bytes:
         async def send_request() -> bytes:

@@ -29,6 +29,6 @@ class RunStart(msgspec.Struct, tag=True):
 
 class RunEnd(msgspec.Struct, tag=True):
     outcome: Outcome
-    run: RunSummary
+    run: RunSummary | None  # None if the run was refused.
     results_directory: str | None  # As in the report.
     has_complete_log: bool

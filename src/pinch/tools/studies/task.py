@@ -2,13 +2,15 @@
 
 import contextlib
 import os
-import signal
+import select
+import socket
 import time
 
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.system.child import Child
+from pinch.common.system.signals import find_pending_interruption
 from pinch.model.names import parse_reference
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS
 from pinch.model.studies import MAX_FAILURE_CHARACTERS, Outcome, validate_task_name
@@ -17,28 +19,23 @@ from pinch.worker.ipc.enclosing_run import EnclosingRun
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, Report, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.outputs.record import RunSummary
-from pinch.worker.outputs.state import load_state
-from pinch.worker.run.plan import RunOptions
 
 ABSENT_LOG_PATH = b"/dev/null/absent"  # Each reader then reports unlogged reads.
+SIGNAL_POLL_SECONDS = 0.05
 
 
 class TaskLauncher:
     """Call `start_process`, `begin_attempt` unless the run is refused, and then `end_attempt`."""
 
-    def __init__(
-        self, study_name: str | None, task_name: str | None, options: RunOptions, run_id: str
-    ) -> None:
+    def __init__(self, study_name: str | None, task_name: str | None, started_at: float) -> None:
         if study_name is None or task_name is None:
             raise UsageError("--study and --task need each other")
         if parse_reference(study_name)[0] != study_name:
             raise UsageError(f"invalid --study {study_name!r}: expected a name without @VERSION")
         self._names = study_name, validate_task_name(task_name)
-        self._options = options
-        self._run_id = run_id
+        self._started_at = started_at
         self._process: Child | None = None
         self._has_complete_log = True
-        self._earlier_inputs: dict[str, str] = {}  # The inputs of the continued output directory.
 
     def start_process(self, settings: AgentSettings) -> AgentSettings:
         """Fork the attempt's process, before the launcher enters a namespace. Return the agent's settings."""
@@ -65,50 +62,57 @@ class TaskLauncher:
 
     def begin_attempt(self) -> None:
         """Call this once the run is admitted and its directories are locked. Raises PinchError."""
-        if directory := self._options.output_directory:
-            state = load_state(directory)
-            self._earlier_inputs = state.input_versions if state else {}
-            self._has_complete_log &= not (state or (os.path.isdir(directory) and os.listdir(directory)))
-        if failure := self._call_process(RunStart()):
+        self._send_message(RunStart())
+        if failure := self._receive_reply():
             self._process = None
             raise failure.create_error()
 
-    def end_attempt(self, report: Report, started_at: float) -> None:
-        """Record the run's results or its failure. Unless the results are recorded, 0 becomes 69 or 74."""
+    def end_attempt(self, report: Report, run: RunSummary | None) -> None:
+        """Record the run's results or its failure. Unless the results are recorded, 0 becomes 69 or 74.
+
+        `run` is None if the run was refused. The terminating signals must be blocked otherwise.
+        """
         if self._process is None:
             return
-        ended_at = time.time()
+        if not report.exit_status and (interruption := find_pending_interruption()):
+            report.mark_write_failure(interruption)
         outcome = Outcome(
             report.exit_status,
-            max(ended_at - started_at, 0),
+            max(time.time() - self._started_at, 0),
             report.stall_seconds,
             report.bytes_fetched,
             (report.failure or "")[:MAX_FAILURE_CHARACTERS],
         )
-        command = "\0".join(self._options.command).encode(errors="backslashreplace").decode()
-        run = RunSummary(
-            self._run_id,
-            report.exit_status,
-            report.version or "",
-            report.manifest_digest or "",
-            report.input_versions | self._earlier_inputs,
-            command[: MAX_COMMAND_CHARACTERS + 1].split("\0"),
-            ended_at,
-        )
+        if run:
+            command = "\0".join(run.command)[: MAX_COMMAND_CHARACTERS + 1].split("\0")
+            run = msgspec.structs.replace(run, command=command)
         has_complete_log = self._has_complete_log and not report.has_unlogged_reads
-        if not report.exit_status:  # A signal ends the launcher, and with it the upload.
-            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
-        failure = self._call_process(RunEnd(outcome, run, report.results_directory, has_complete_log))
-        if failure and not report.exit_status:
+        has_complete_log &= not (run and run.has_earlier_runs)
+        self._send_message(RunEnd(outcome, run, report.results_directory, has_complete_log))
+        if not report.exit_status:
+            self._wait_for_upload()
+        if (failure := self._receive_reply()) and not report.exit_status:
             if isinstance(failure.create_error(), UnavailableError):
                 report.mark_unavailable(failure.text)
             else:
                 report.mark_write_failure(failure.text)
-        report.exit_seconds += time.time() - ended_at
 
-    def _call_process(self, message: RunStart | RunEnd) -> Failure | None:
+    def _wait_for_upload(self) -> None:
+        """After a terminating signal, the attempt's process races its upload with a record of the failure."""
+        assert self._process is not None
+        poller = select.poll()
+        poller.register(self._process.connection, select.POLLIN)
+        while not poller.poll(SIGNAL_POLL_SECONDS * 1000):
+            if find_pending_interruption():
+                self._process.connection.shutdown(socket.SHUT_WR)
+                return
+
+    def _send_message(self, message: RunStart | RunEnd) -> None:
         assert self._process is not None
         self._process.send(encode_packet(message))
+
+    def _receive_reply(self) -> Failure | None:
+        assert self._process is not None
         with contextlib.suppress(ConnectionError):
             if packet := self._process.connection.recv(MAX_MESSAGE_BYTES):
                 failure: Failure | None = msgspec.msgpack.decode(packet, type=Failure | None)

@@ -6,6 +6,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from functools import partial
+from urllib.parse import unquote_to_bytes
 
 from msgspec.structs import replace
 
@@ -26,28 +27,32 @@ from pinch.tools.publisher.transfer import SourceTransfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.saving.plan import SavePlan
 from pinch.tools.saving.references import RunResolver, scan_references
-from pinch.tools.saving.run_directory import RunDirectory, describe_writer, open_run_directory
+from pinch.tools.saving.run_directory import RunDirectory, describe_writer
 from pinch.tools.saving.run_view import compute_results_view
 from pinch.tools.saving.selection import escape_path
 from pinch.tools.saving.source import RecordedSource
 from pinch.tools.saving.writer import SaveWriter
 from pinch.tools.studies.dependencies import encode_path_log
 from pinch.tools.studies.messages import RunEnd, TaskIdentity
+from pinch.worker.outputs.record import PENDING_RECORD_NAME, load_record
 from pinch.worker.outputs.results import decode_report_path
+from pinch.worker.outputs.state import load_state
 
 MAX_DEFERRED_BYTES = 32 << 20  # Such results are read twice, to send their chunks together with their pages.
 
 
 @contextlib.contextmanager
 def _open_results(end: RunEnd) -> Iterator[RunDirectory]:
+    """The launcher keeps the directory locked, and commits the record once the results are stored."""
+    assert end.run is not None
     if end.results_directory is None:  # The launcher has removed an empty default directory.
         with tempfile.TemporaryDirectory() as path:
             yield RunDirectory(path, end.run, {}, None)
         return
-    with open_run_directory(decode_report_path(end.results_directory), True, False) as directory:
-        if directory.state or directory.run.run_id != end.run.run_id:
-            raise UsageError(f"another run has written to {directory.path}")
-        yield directory._replace(run=replace(end.run, locations=directory.run.locations))
+    record = load_record(path := decode_report_path(end.results_directory), PENDING_RECORD_NAME)
+    if record is None or record.run.run_id != end.run.run_id or load_state(path):
+        raise UsageError(f"another run has written to {path}")
+    yield RunDirectory(path, end.run, {unquote_to_bytes(file.path): file for file in record.files}, None)
 
 
 def upload_results(

@@ -1,7 +1,8 @@
 """A mount's use of its output directory, which receives all that is written there (docs/mount.md).
 
-The mount's owner calls `acquire` and `finish`, and its forked server calls the methods that write. The writes
-are unfinished until `finish` accepts them, so a kill of either process never leaves a valid result.
+The mount's owner calls `acquire`, `prepare_end`, and `accept_writes` or `reject_writes`. Its forked server
+calls the methods that write. The writes are unfinished until they are accepted, so a kill of either process
+never leaves a valid result.
 """
 
 import contextlib
@@ -9,6 +10,7 @@ import errno
 import mmap
 import os
 import signal
+from collections.abc import Iterator
 
 import msgspec
 
@@ -36,6 +38,10 @@ from pinch.worker.outputs.state import (
 
 # An analysis passes the first two on from a `pinch` command of its own. SIGKILL leaves files half written.
 REJECTED_STATUSES = (os.EX_UNAVAILABLE, os.EX_IOERR, 128 + signal.SIGKILL)
+
+
+def is_rejected(report: Report) -> bool:
+    return bool(report.failure) or report.exit_status in REJECTED_STATUSES
 
 
 def describe_overlap(path: str, mount_directory: str) -> str:
@@ -90,6 +96,10 @@ class OutputDirectory:
             self._has_unknown_inputs = state.has_unknown_inputs
         return state
 
+    @property
+    def has_earlier_runs(self) -> bool:
+        return self._previous_writer_id is not None
+
     def acquire(self, version: Version) -> None:
         """Lock a named directory, roll back an unfinished run, and check that the rest fits `version`."""
         if self._is_default:
@@ -138,27 +148,36 @@ class OutputDirectory:
                 f"{options}"
             )
 
-    def finish(self, report: Report) -> None:
-        """Accept or reject the writes, once the server has closed. A failure here is added to `report`."""
+    def prepare_end(self, report: Report) -> None:
+        """Call this once the server has closed. The snapshot stays. A failure here is added to `report`."""
         try:
             self.add_inputs(report.input_versions)  # Including the datasets of handles.
         except UsageError as error:
             if report.failure is None:
                 report.status, report.exit_status, report.failure = "failed", error.exit_status, str(error)
-        try:
+        with self._report_errors(report):
             self._save_inputs()
-            if not (report.failure or report.exit_status in REJECTED_STATUSES):
-                self._accept_writes()
+        if self._has_own_state[0]:
+            report.output_directory = self.path.encode(errors="backslashreplace").decode()
+
+    def accept_writes(self, report: Report) -> None:
+        """A failure here is added to `report`."""
+        with self._report_errors(report):
+            self._accept_writes()
+
+    def reject_writes(self, report: Report) -> None:
+        if snapshot.has_unfinished_writes(self.path):
+            report.output_directory = self._reject_writes().encode(errors="backslashreplace").decode()
+
+    @contextlib.contextmanager
+    def _report_errors(self, report: Report) -> Iterator[None]:
+        try:
+            yield
         except (OSError, msgspec.DecodeError) as error:
             if report.failure is None:
-                report.mark_write_failure(self.describe_error(error))
-        if snapshot.has_unfinished_writes(self.path):
-            path = self._reject_writes()
-        elif self._has_own_state[0]:
-            path = self.path
-        else:
-            return
-        report.output_directory = path.encode(errors="backslashreplace").decode()
+                report.mark_write_failure(
+                    self.describe_error(error).encode(errors="backslashreplace").decode()
+                )
 
     def describe_error(self, error: Exception) -> str:
         return f"cannot use the output directory {self.path}: {error}"

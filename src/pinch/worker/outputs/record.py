@@ -19,10 +19,11 @@ from pinch.common.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # Version 1 lacks some fields of RunSummary.
 RESULTS_RECORD_NAME = ".pinch-results.json"
 OUTPUT_RECORD_NAME = f"{STATE_DIRECTORY_NAME}/results.json"  # A rollback restores it with the files.
 TEMPORARY_SUFFIX = ".new"
+PENDING_RECORD_NAME = RESULTS_RECORD_NAME + TEMPORARY_SUFFIX  # Until the run's outcome is decided.
 MAX_HASH_THREAD_COUNT = 4  # Each holds one chunk.
 HASH_BATCH_SIZE = 256  # A count of chunks, which limits the memory of pending futures.
 
@@ -40,9 +41,10 @@ class RunSummary(msgspec.Struct):
     exit_status: int
     version: str  # NAME@NUMBER.
     manifest_digest: str
-    input_versions: dict[str, str]  # The manifest digest by label.
+    input_versions: dict[str, str]  # The manifest digest by label, also of a continued output directory.
     command: list[str]
     ended_at: float = 0  # Unix time, if it is known.
+    has_earlier_runs: bool = False  # The run has continued an output directory.
     is_adopted: bool = False  # The files are as `pinch output adopt` has found them.
     locations: RunLocations = RunLocations()
 
@@ -151,26 +153,44 @@ def _hash_zero_chunk() -> bytes:
     return create_chunk_reference(bytes(CHUNK_BYTES)).digest
 
 
-def write_record(directory: str, record_name: str, run: RunSummary) -> None:
-    """Raises OSError. Nothing is synced: after a power loss, the digests show which files are incomplete."""
-    path = f"{directory}/{record_name}"
-    mode = stat.S_IMODE(os.stat(parent := os.path.dirname(path)).st_mode)
-    if is_protected := not os.access(parent, os.R_OK | os.W_OK | os.X_OK):  # As after `chmod -R a-w`.
-        os.chmod(parent, mode | stat.S_IRWXU)
+@contextlib.contextmanager
+def _allow_changes(directory: str) -> Iterator[None]:
+    mode = stat.S_IMODE(os.stat(directory).st_mode)
+    if is_protected := not os.access(directory, os.R_OK | os.W_OK | os.X_OK):  # As after `chmod -R a-w`.
+        os.chmod(directory, mode | stat.S_IRWXU)
     try:
-        with open(path + TEMPORARY_SUFFIX, "wb") as file:  # Streamed, since the launcher has little memory.
-            file.write(msgspec.json.encode(ResultsRecord(FORMAT_VERSION, run, [])).removesuffix(b"]}"))
-            for index, item in enumerate(() if run.exit_status else describe_files(directory, record_name)):
-                file.write((b",\n" if index else b"\n") + msgspec.json.encode(item))
-            file.write(b"]}\n")
-        os.replace(file.name, path)
-    except BaseException:
-        with contextlib.suppress(OSError):
-            os.unlink(path + TEMPORARY_SUFFIX)
-        raise
+        yield
     finally:
         if is_protected:
-            os.chmod(parent, mode)
+            os.chmod(directory, mode)
+
+
+def write_record(directory: str, record_name: str, run: RunSummary) -> None:
+    """Raises OSError. Nothing is synced: after a power loss, the digests show which files are incomplete."""
+    write_pending_record(directory, record_name, run)
+    commit_pending_record(directory, record_name)
+
+
+def write_pending_record(directory: str, record_name: str, run: RunSummary) -> None:
+    """Write it under a name with TEMPORARY_SUFFIX, where it does not count yet. Raises OSError."""
+    path = f"{directory}/{record_name}{TEMPORARY_SUFFIX}"
+    with _allow_changes(os.path.dirname(path)):
+        try:
+            with open(path, "wb") as file:  # Streamed, since the launcher has little memory.
+                file.write(msgspec.json.encode(ResultsRecord(FORMAT_VERSION, run, [])).removesuffix(b"]}"))
+                items = () if run.exit_status else describe_files(directory, record_name)
+                for index, item in enumerate(items):
+                    file.write((b",\n" if index else b"\n") + msgspec.json.encode(item))
+                file.write(b"]}\n")
+        except BaseException:
+            with contextlib.suppress(OSError):
+                os.unlink(path)
+            raise
+
+
+def commit_pending_record(directory: str, record_name: str) -> None:
+    with _allow_changes(os.path.dirname(path := f"{directory}/{record_name}")):
+        os.replace(path + TEMPORARY_SUFFIX, path)
 
 
 def load_record(directory: str, record_name: str) -> ResultsRecord | None:
@@ -182,6 +202,6 @@ def load_record(directory: str, record_name: str) -> ResultsRecord | None:
         return None
     except (OSError, msgspec.DecodeError) as error:
         raise UsageError(f"cannot read the run's record {path}: {error}") from None
-    if record.format_version != FORMAT_VERSION:
+    if record.format_version not in (1, FORMAT_VERSION):
         raise UsageError(f"{path} has the unsupported format version {record.format_version}: upgrade Pinch")
     return record

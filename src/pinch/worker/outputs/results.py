@@ -5,7 +5,7 @@ import fcntl
 import os
 import re
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from urllib.parse import quote_from_bytes
 
 from pinch.common.errors import UsageError
@@ -13,9 +13,12 @@ from pinch.common.system.notices import print_notice
 from pinch.worker.ipc.messages import Report
 from pinch.worker.outputs.record import (
     OUTPUT_RECORD_NAME,
+    PENDING_RECORD_NAME,
     RESULTS_RECORD_NAME,
     RunLocations,
     RunSummary,
+    commit_pending_record,
+    write_pending_record,
     write_record,
 )
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, create_unique_suffix
@@ -35,6 +38,29 @@ def _escape_text(text: str) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
+def get_lock_path(directory: bytes) -> bytes:
+    parent, name = os.path.split(directory)
+    return os.path.join(parent, (os.fsencode(LOCK_NAME_PREFIX) + name)[:MAX_NAME_BYTES])
+
+
+def has_entries(directory: str | bytes) -> bool:
+    """A directory that cannot be listed may have some."""
+    try:
+        with os.scandir(directory) as entries:
+            return any(entries)
+    except OSError:
+        return os.path.isdir(directory)
+
+
+@contextlib.contextmanager
+def _report_errors(report: Report, directory: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if not report.exit_status:
+            report.mark_write_failure(_escape_text(f"cannot record the results in {directory}: {error}"))
+
+
 class ResultsDirectory:
     def __init__(
         self, path: str | None, run_id: str, command: Sequence[str] = (), mount_paths: Sequence[str] = ()
@@ -49,8 +75,15 @@ class ResultsDirectory:
         self._owner_pid = os.getpid()
         self._locks: list[int] = []
         self._lock_path: bytes | None = None
+        self._is_unfinished = False  # A run without a record may have written to the directory.
+        self._ended_at = 0.0
+        self.earlier_inputs: dict[str, str] | None = (
+            None  # Those of the output directory, if it is continued.
+        )
         if path is None:
             self.path = _create_default_directory()
+            with contextlib.suppress(OSError):
+                self._lock_sibling_file()
         elif not path:
             raise UsageError("invalid --results-directory: the path is empty")
         else:
@@ -75,60 +108,79 @@ class ResultsDirectory:
         lock_descriptor(self._locks[0])
         self._lock_sibling_file()
         names = os.listdir(self.path)
-        if other_names := set(names) - {RESULTS_RECORD_NAME}:
+        if other_names := set(names) - {RESULTS_RECORD_NAME, PENDING_RECORD_NAME}:
             raise UsageError(f"it is not empty, since it has {min(other_names)!r}")
-        if names:
-            os.unlink(f"{self.path}/{RESULTS_RECORD_NAME}")
+        for name in names:
+            os.unlink(f"{self.path}/{name}")
 
     def _lock_sibling_file(self) -> None:
         """A directory's lock holds only on one machine, and only until the analysis recreates the directory.
 
-        The file is not inside, where the analysis expects nothing.
+        The file is not inside, where the analysis expects nothing. It stays until the run is recorded, and
+        so also shows that the files are those of a killed run.
         """
-        parent, name = os.path.split(os.fsencode(self.path))
-        path = os.path.join(parent, (os.fsencode(LOCK_NAME_PREFIX) + name)[:MAX_NAME_BYTES])
-        while self._lock_path is None and os.access(parent, os.W_OK):
+        path = get_lock_path(os.fsencode(self.path))
+        while self._lock_path is None and os.access(os.path.dirname(path), os.W_OK):
+            self._is_unfinished = os.path.lexists(path)
             self._locks.append(descriptor := os.open(path, os.O_RDWR | os.O_CREAT, 0o666))
             lock_descriptor(descriptor)
             with contextlib.suppress(FileNotFoundError):  # The lock's last holder has removed `path`.
                 if os.path.samestat(os.fstat(descriptor), os.stat(path)):
                     self._lock_path = path
 
-    def finish(self, report: Report) -> None:
-        """Record the run in this directory and in its output directory. If that fails, 0 becomes 74.
+    def mark_started(self, agent_address: str) -> None:
+        """Call this before the analysis starts. With the address, the run's own commands recognize it."""
+        self._is_unfinished = True
+        if self._lock_path:
+            with contextlib.suppress(OSError):
+                os.ftruncate(self._locks[-1], os.write(self._locks[-1], agent_address.encode()))
 
-        Call it once all processes and mounts have ended, `report` is final, and both are still locked.
-        """
-        directories = []
-        if (output := report.output_directory and decode_report_path(report.output_directory)) and (
-            os.path.isdir(f"{output}/{STATE_DIRECTORY_NAME}")
-        ):
-            directories.append((output, OUTPUT_RECORD_NAME))
+    def name_directory(self, report: Report) -> None:
+        """Call this, and the methods that record, once all processes and mounts have ended."""
+        self._ended_at = time.time()
         if not self._remove_empty_default():
-            directories.append((self.path, RESULTS_RECORD_NAME))
             report.results_directory = _escape_text(self.path)
             if self._is_default:
                 print_notice(f"results are in {self.path}")
-        if (failure := self._write_records(report, directories)) and not report.exit_status:
-            report.mark_write_failure(_escape_text(failure))
-            self._write_records(report, directories)
 
-    def _write_records(self, report: Report, directories: list[tuple[str, str]]) -> str | None:
-        """Return a description of the last error."""
-        failure = None
-        for directory, record_name in directories:
-            version, digest = report.version or "", report.manifest_digest or ""
-            inputs, command = {version: digest} | report.input_versions, map(_escape_text, self._command)
-            run = RunSummary(
-                self._run_id, report.exit_status, version, digest, inputs, list(command), time.time()
-            )
-            run.locations = self._locations
-            try:
-                os.makedirs(directory, exist_ok=True)  # The analysis may have removed it.
-                write_record(directory, record_name, run)
-            except OSError as error:
-                failure = f"cannot record the results in {directory}: {error}"
-        return failure
+    def summarize_run(self, report: Report) -> RunSummary:
+        version, digest = report.version or "", report.manifest_digest or ""
+        inputs = {version: digest} | report.input_versions | (self.earlier_inputs or {})
+        command = list(map(_escape_text, self._command))
+        run = RunSummary(self._run_id, report.exit_status, version, digest, inputs, command, self._ended_at)
+        run.has_earlier_runs, run.locations = self.earlier_inputs is not None, self._locations
+        return run
+
+    def prepare_records(self, report: Report) -> None:
+        """After status 0, hash the files. If that fails, 0 becomes 74.
+
+        The output directory's record counts only once its writes are accepted.
+        """
+        if not report.exit_status:
+            self._write_records(report, write_pending_record)
+
+    def commit_record(self, report: Report) -> None:
+        """If that fails, 0 becomes 74."""
+        if report.results_directory:
+            with _report_errors(report, self.path):
+                commit_pending_record(self.path, RESULTS_RECORD_NAME)
+                self._is_unfinished = False
+
+    def record_failure(self, report: Report) -> None:
+        self._is_unfinished = not self._write_records(report, write_record)
+
+    def _write_records(self, report: Report, write_results: Callable[[str, str, RunSummary], None]) -> bool:
+        """Return whether the results directory's record has been written."""
+        run, output = self.summarize_run(report), decode_report_path(report.output_directory or "")
+        if output and os.path.isdir(f"{output}/{STATE_DIRECTORY_NAME}"):
+            with _report_errors(report, output):
+                write_record(output, OUTPUT_RECORD_NAME, run)
+        if report.results_directory:
+            with _report_errors(report, self.path):
+                os.makedirs(self.path, exist_ok=True)  # The analysis may have removed it.
+                write_results(self.path, RESULTS_RECORD_NAME, run)
+                return True
+        return False
 
     def _remove_empty_default(self) -> bool:
         """Return whether this is a default directory that no longer exists."""
@@ -141,7 +193,7 @@ class ResultsDirectory:
         """Unlock the directory. Further calls do nothing, and a forked child only closes its descriptors."""
         if os.getpid() == self._owner_pid:
             self._remove_empty_default()
-            if self._lock_path:
+            if self._lock_path and not (self._is_unfinished and has_entries(self.path)):
                 with contextlib.suppress(OSError):
                     os.unlink(self._lock_path)
         self._lock_path = None

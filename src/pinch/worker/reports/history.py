@@ -39,6 +39,17 @@ def create_run_id() -> str:
     return os.urandom(4).hex()
 
 
+def describe_run(report: Report, command: Sequence[str], started_at: float, run_id: str) -> RecordedRun:
+    text = "\0".join(command).encode(errors="backslashreplace").decode()
+    return RecordedRun(
+        **msgspec.structs.asdict(report),
+        run_id=run_id or create_run_id(),
+        command=(text[:MAX_COMMAND_CHARACTERS] + "…" * (len(text) > MAX_COMMAND_CHARACTERS)).split("\0"),
+        started_at=started_at,
+        wall_seconds=time.time() - started_at,
+    )
+
+
 def record_run(
     report: Report,
     command: Sequence[str],
@@ -46,15 +57,12 @@ def record_run(
     run_id: str = "",
     directory: str = "",
 ) -> RecordedRun:
+    add_run(run := describe_run(report, command, started_at, run_id), directory)
+    return run
+
+
+def add_run(run: RecordedRun, directory: str = "") -> None:
     """Add a run to the history, unless its directory is read-only or full."""
-    text = "\0".join(command).encode(errors="backslashreplace").decode()
-    run = RecordedRun(
-        **msgspec.structs.asdict(report),
-        run_id=run_id or create_run_id(),
-        command=(text[:MAX_COMMAND_CHARACTERS] + "…" * (len(text) > MAX_COMMAND_CHARACTERS)).split("\0"),
-        started_at=started_at,
-        wall_seconds=time.time() - started_at,
-    )
     with contextlib.suppress(OSError):
         directory = create_history_directory(directory)
         for expired_path in list_run_files(directory)[MAX_RUN_COUNT - 1 :]:
@@ -65,7 +73,6 @@ def record_run(
                 file.write(msgspec.json.encode(run))
         except OSError:
             remove_run_file(path)
-    return run
 
 
 def remove_run_file(path: str) -> None:

@@ -15,6 +15,8 @@ class RunFacts(NamedTuple):
     outside_use: str | None = None  # Of the run's {data}.
     killed_processes: Sequence[KilledProcess] = ()
     kills_background: bool = False  # The user has stated that background jobs need not finish.
+    interruption: str | None = None  # A signal after which status 0 does not show that the work is complete.
+    inner_run_loss: str | None = None  # An inner run that shares the output directory has had no outcome.
 
 
 class Verdict(NamedTuple):
@@ -25,20 +27,24 @@ class Verdict(NamedTuple):
 
 
 def decide_exit_status(facts: RunFacts) -> Verdict:
-    """A failure of Pinch replaces any status of the analysis. A killed process replaces only status 0."""
+    """A failure of Pinch replaces any status of the analysis. Unfinished work replaces only status 0.
+
+    Every failure rejects the writes, also one that leaves the status as it is.
+    """
     if facts.read_failure:
         return Verdict("unavailable", os.EX_UNAVAILABLE, facts.read_failure)
-    loss = facts.write_failure or (None if facts.analysis_status else next(iterate_losses(facts), None))
+    loss = facts.write_failure or next(iterate_losses(facts), None)
     if facts.outside_use:
         failure = f"{loss}. Also, {facts.outside_use}" if loss else facts.outside_use
         return Verdict("unavailable", os.EX_UNAVAILABLE, failure, is_output_intact=not loss)
     if loss:
-        return Verdict("failed", os.EX_IOERR, loss)
+        kept_status = 0 if facts.write_failure else facts.analysis_status
+        return Verdict("failed", kept_status or os.EX_IOERR, loss)
     return Verdict("failed" if facts.analysis_status else "succeeded", facts.analysis_status)
 
 
 def iterate_losses(facts: RunFacts) -> Iterator[str]:
-    """Yield the reasons for which the killed processes may have left the output incomplete."""
+    """Yield the reasons for which the output may be incomplete."""
     remedy = "End it, or wait for it, before the command exits"
     for process in facts.killed_processes:
         name = f"process {describe_processes([process])}"
@@ -55,3 +61,7 @@ def iterate_losses(facts: RunFacts) -> Iterator[str]:
             f"background jobs were killed before they had finished: {describe_processes(jobs)}. Wait for "
             "them in the command, raise --background-timeout, or pass --kill-background if they need not end"
         )
+    if facts.inner_run_loss:
+        yield facts.inner_run_loss
+    if facts.interruption and not facts.analysis_status:
+        yield facts.interruption

@@ -38,6 +38,7 @@ from pinch.worker.run.hang_detector import END_TIMEOUT_SECONDS, HangDetector
 from pinch.worker.run.mounts import RunMounts
 from pinch.worker.run.notifier import AgentNotifier
 from pinch.worker.run.open_files import OutputFiles
+from pinch.worker.run.outcome import ReportFile, StudyTask, commit_outcome
 from pinch.worker.run.plan import RunPlan, create_environment, create_placeholder_values
 from pinch.worker.run.process_tree import check_procfs, describe_processes
 from pinch.worker.run.safe_paths import create_safe_path
@@ -101,6 +102,9 @@ class Launcher:
         )
         self._command = self._expand_command()
         self._listener = StatusListener(address)
+        for output in self._mounts.outputs:
+            if output.has_earlier_runs:
+                self._results.earlier_inputs = output.input_versions
         self._detector = HangDetector(
             announcement.agent_pid,
             list(self._mounts.get_connections()),
@@ -167,20 +171,38 @@ class Launcher:
         connections = self._mounts.get_connections()
         if self._gateway:
             connections[self._gateway.server.pid] = self._gateway.listener_descriptor
-        analysis = Analysis(self._create_job(search_paths), connections, before_exec)
-        self._listener.enable_signal()
-        self._detector.start_thread()
-        if broker:
-            broker.start_thread()
-        end = analysis.wait_for_end(self._answer_requests, self._interrupt_reads, self._has_read_failure)
+        self._results.mark_started(self._address)
+        self._mounts.join_owners()
+        try:
+            self._analysis = Analysis(self._create_job(search_paths), connections, before_exec)
+            end = self._wait_for_end(broker)
+        except PinchError:
+            self._mounts.leave_owners(None)
+            raise
         if end.killed_processes:
             print_notice(f"killed the run's remaining processes: {describe_processes(end.killed_processes)}")
         return end
 
+    def _wait_for_end(self, broker: MemoryBroker | None) -> AnalysisEnd:
+        self._listener.enable_signal()
+        self._detector.start_thread()
+        if broker:
+            broker.start_thread()
+        return self._analysis.wait_for_end(
+            self._answer_requests, self._interrupt_reads, self._has_read_failure
+        )
+
+    def _find_inner_run_loss(self, is_final: bool) -> str | None:
+        if self._listener.has_lost_inner_run(is_final) and (path := self._mounts.get_changed_directory()):
+            return f"an inner run was killed, so what it has written under {path} may be incomplete"
+        return None
+
     def _answer_requests(self) -> None:
         if connections := self._listener.accept_requests():
             failure = self._mounts.find_failure() or self._mounts.find_outside_use()
-            status = LauncherStatus(failure, True, self._inputs, self._mounts.get_changed_directory())
+            failure = failure or self._find_inner_run_loss(is_final=False)
+            inputs = (self._results.earlier_inputs or {}) | self._inputs
+            status = LauncherStatus(failure, True, inputs, self._mounts.get_changed_directory())
             answer_requests(connections, status)
 
     def answer_last_requests(self, report: Report) -> None:
@@ -205,7 +227,7 @@ class Launcher:
         return None
 
     def finish_run(self, end: AnalysisEnd) -> Report:
-        """End the mounts and the agent's run, decide the status, and accept or reject the output."""
+        """End the mounts and the agent's run, and judge the run's processes. `commit_outcome` follows."""
         outside_use = self._mounts.find_outside_use()
         self._detector.lower_timeout(END_TIMEOUT_SECONDS)
         self._mounts.detach()  # Saving what was written may read the version.
@@ -223,6 +245,8 @@ class Launcher:
             outside_use,
             end.killed_processes,
             self._plan.options.kills_background,
+            self._analysis.find_interruption(),
+            self._find_inner_run_loss(is_final=True),
         )
         verdict = decide_exit_status(facts)
         report.status, report.exit_status, report.failure = (
@@ -233,13 +257,20 @@ class Launcher:
         report.killed_processes = end.killed_processes
         report.version, report.manifest_digest = self._versions[0].label, self._versions[0].manifest_digest
         report.input_versions = self._inputs | report.input_versions
-        self._mounts.finish(report)
-        self._results.finish(report)
-        if verdict.is_output_intact and (advice := describe_adoption(report)):
-            report.failure = f"{report.failure}. {advice}"
+        self._mounts.prepare_end(report)
+        self._results.name_directory(report)
+        if verdict.is_output_intact:
+            for output in self._mounts.outputs:  # The advice names the directory to which this moves them.
+                output.reject_writes(report)
+            if advice := describe_adoption(report):
+                report.failure = f"{report.failure}. {advice}"
         if report.failure:  # A path may have surrogates, which JSON and MessagePack cannot hold.
             report.failure = report.failure.encode(errors="backslashreplace").decode()
         return report
+
+    def commit_outcome(self, report: Report, task: StudyTask | None, report_file: ReportFile) -> None:
+        commit_outcome(report, self._mounts.outputs, self._results, task, report_file)
+        self._mounts.leave_owners(report)
 
 
 def describe_adoption(report: Report) -> str | None:

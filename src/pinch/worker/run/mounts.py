@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 
 from pinch.common.errors import UsageError
 from pinch.common.system.linux import forbid_id_changes
@@ -15,21 +16,23 @@ from pinch.worker.mount.mountpoint import allows_other_ids
 from pinch.worker.mount.other_runs import fail_run
 from pinch.worker.mount.process import Mount
 from pinch.worker.mount.version_paths import VersionPaths, get_version_path, is_in_private_run
-from pinch.worker.outputs.directory import REJECTED_STATUSES
+from pinch.worker.outputs.directory import OutputDirectory, is_rejected
 from pinch.worker.run.plan import MountPlan
+from pinch.worker.run.status import connect_inner_run, end_inner_run
 from pinch.worker.run.survivors import record_run, remove_record
 
 NESTING_REMEDY = "pass --mount-path to the enclosing run"
 
 
 class RunMounts(contextlib.ExitStack):
-    """Call `start_servers`, `serve_versions`, `detach` before the agent ends, `stop_servers` and `finish`."""
+    """Call `start_servers`, `serve_versions`, `detach` before the agent ends, and then `stop_servers`."""
 
     def __init__(self, plans: list[MountPlan]) -> None:
         super().__init__()
         self.directories: list[str] = []  # One for each plan.
         self.owner_addresses: list[str] = []  # Of the enclosing runs whose mounts this run uses or covers.
         self._shared_paths: dict[str, str] = {}  # The owner's address, for each such mount that it uses.
+        self._owner_connections: list[socket.socket] = []
         self._plans = plans
         self._mounts: list[Mount] = []
         self._paths: VersionPaths | None = None
@@ -134,14 +137,29 @@ class RunMounts(contextlib.ExitStack):
         """Return why reads may have failed."""
         return next(filter(None, [mount.stop_server() for mount in self._mounts]), None)
 
-    def finish(self, report: Report) -> None:
-        """Accept or reject the writes. The first mount has them, so it gets the other mounts' failures."""
+    @property
+    def outputs(self) -> list[OutputDirectory]:
+        return [mount.output for mount in self._mounts]
+
+    def prepare_end(self, report: Report) -> None:
+        """The first mount has the writes, so it gets the other mounts' failures."""
         for mount in reversed(self._mounts):
-            mount.finish(report)
-        for path, address in self._shared_paths.items() if report.exit_status in REJECTED_STATUSES else ():
-            if request_launcher_status(address).changed_directory == path:  # They cannot be rejected alone.
+            mount.prepare_end(report)
+
+    def join_owners(self) -> None:
+        """Until `leave_owners`, the end of this process rejects the writes to an enclosing run's mount."""
+        for path, address in self._shared_paths.items():
+            if not os.statvfs(path).f_flag & os.ST_RDONLY:
+                self._owner_connections.append(connect_inner_run(address))
+
+    def leave_owners(self, report: Report | None) -> None:
+        """`report` has the final outcome. It is None if the command has not started."""
+        for path, address in self._shared_paths.items():  # Those writes cannot be rejected alone.
+            if report and is_rejected(report) and request_launcher_status(address).changed_directory == path:
                 fail_run(
                     address,
                     f"an inner run has exited with {report.exit_status}, so what it has written under {path} "
                     "may be incomplete",
                 )
+        while self._owner_connections:
+            end_inner_run(self._owner_connections.pop())

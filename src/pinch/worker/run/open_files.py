@@ -40,6 +40,10 @@ class OutputFiles:
         self._mount_directories = mount_directories
         self._results_directory = results_directory
 
+    def clear_cache(self) -> None:
+        """Call this if the run may have created files since the last `find_written_file`."""
+        vars(self).pop("_results", None)
+
     def find_written_file(self, pid: int) -> str | None:
         """Return its path. Raises PermissionError if `pid` cannot be inspected."""
         prefixes = tuple(f"{path}/" for path in (*self._mount_directories, self._results_directory))
