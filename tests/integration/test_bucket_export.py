@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import uuid
 
 import pytest
@@ -213,3 +214,60 @@ def test_invalid_key_pair_is_reported_at_once(cluster, prefix, command):
     label = cluster.publish_files(SMALL_FILES).label
     result = prefix.run_pinch(command, label, "--timeout", 1e6, status=2, AWS_SECRET_ACCESS_KEY="invalid")
     assert f"cannot access {prefix.url}" in result.stderr
+
+
+def test_keys_are_utf8_in_any_locale(cluster, prefix, tmp_path):
+    locale = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    label = cluster.publish_files(files := {"10µm/深度.txt": b"1", "müller": b"2"}).label
+    prefix.url += "/größe"
+    prefix.run_pinch("export", label, **locale)
+    assert prefix.read_objects() == {f"größe/{path}": data for path, data in files.items()}
+    prefix.run_pinch("verify", label, **locale)
+    prefix.run_pinch("publish", name := create_dataset_name(), **locale)
+    assert cluster.read_files(name) == files
+    for protocol in ("tar", "zip"):
+        path = shutil.make_archive(tmp_path / "é", protocol, write_tree(tmp_path / "tree/ö", files).parent)
+        prefix.url = f"{protocol}://ö::{path}"
+        prefix.run_pinch("publish", name := create_dataset_name(), **locale)
+        assert cluster.read_files(name) == files
+
+
+def test_directory_that_loses_its_last_object_gets_a_marker(cluster, prefix, tmp_path):
+    (write_tree(tmp_path, {"kept": b"1"}) / "emptied/inner").mkdir(parents=True)
+    label = cluster.publish_directory(tmp_path).label
+    prefix.write_objects({"emptied/inner/old": b"1", "emptied/inner/deeper/": b""})
+    prefix.run_pinch("export", label, "--delete")
+    assert prefix.read_objects() == {"kept": b"1", "emptied/inner/": b""}
+    prefix.run_pinch("verify", label)
+
+
+def test_lost_response_to_the_completion_of_an_upload_is_no_failure(cluster, prefix):
+    label, lost_responses = cluster.publish_files({"raw.bin": RECORDING}).label, []
+
+    def is_forwarded(data):
+        if is_lost := b"CompleteMultipartUploadResult" in data and not lost_responses:
+            lost_responses.append(data)
+        return not is_lost
+
+    with run_proxy(prefix.port, is_forwarded) as port:
+        prefix.run_pinch("export", label, port=port)
+    assert lost_responses and prefix.read_objects() == {"raw.bin": RECORDING}
+
+
+def test_listed_object_that_is_named_like_a_directory_is_refused(cluster, prefix, tmp_path):
+    (tmp_path / "list").write_text("recording\nrecording/events.txt\n")
+    prefix.write_objects(files := {"recording/events.txt": b"1"})
+    prefix.run_pinch("publish", name := create_dataset_name(), "--files-from", tmp_path / "list")
+    assert cluster.read_files(name) == files
+    prefix.write_objects({"recording": b"2"})
+    result = prefix.run_pinch("publish", name, "--files-from", tmp_path / "list", status=2)
+    prefix.call_s3("delete_object", Key="archive/recording")
+    assert "recording: it is both a file and a directory" in result.stderr
+
+
+@pytest.mark.parametrize("command", ["export", "publish"])
+def test_old_s3fs_is_refused_with_the_remedy(cluster, prefix, tmp_path, command):
+    write_tree(tmp_path, {"s3fs-0.4.2.dist-info/METADATA": b"Name: s3fs\nVersion: 0.4.2\n"})
+    name = cluster.publish_files(SMALL_FILES).dataset_name
+    result = prefix.run_pinch(command, name, status=2, PYTHONPATH=str(tmp_path))
+    assert "s3fs 0.4.2 is too old: run `pip install --upgrade 'pinchfs[s3]'`" in result.stderr

@@ -7,6 +7,7 @@ import hashlib
 import io
 import lzma
 import os
+import random
 import shutil
 import socket
 import subprocess
@@ -73,6 +74,38 @@ def test_tar_with_zeros_from_its_last_member_is_refused(cluster, tmp_path):
         import_url(cluster, f"tar://study::{path}")
 
 
+@pytest.mark.parametrize("received_member_bytes", [5000, 19_990])
+@pytest.mark.parametrize("member_index", [-1, -2])
+def test_interrupted_download_into_a_sparse_file_is_refused(
+    cluster, tmp_path, member_index, received_member_bytes
+):
+    files = create_random_files(4, 20_000, 0)
+    source, path = write_tree(tmp_path / "study", files), tmp_path / "a.tar"
+    with tarfile.open(path, "w") as archive:
+        archive.add(source, "study")
+    with tarfile.open(path) as archive:
+        members, size = archive.getmembers(), path.stat().st_size
+    os.truncate(path, members[member_index].offset_data + received_member_bytes)
+    os.truncate(path, size)
+    with pytest.raises(UsageError, match="damaged or incomplete"):
+        import_url(cluster, f"tar://study::{path}")
+
+
+@pytest.mark.parametrize("last_bytes", [b"1", b"\0"])
+def test_intact_tar_that_was_copied_with_holes_is_imported(cluster, tmp_path, last_bytes):
+    """If its data ends in zeros too, only --sha256 tells it from an interrupted download."""
+    source, path = (
+        write_tree(tmp_path / "study", files := {"a": b"1" * 9000 + last_bytes}),
+        tmp_path / "a.tar",
+    )
+    subprocess.run(["tar", "-cf", path, "-C", source.parent, "study"], check=True)
+    data = path.read_bytes()
+    os.truncate(path, len(data.rstrip(b"\0")))
+    os.truncate(path, len(data))
+    sha256 = compute_sha256(path) if last_bytes == b"\0" else ""
+    assert import_url(cluster, f"tar://study::{path}", sha256=sha256) == files
+
+
 @pytest.mark.parametrize("member_index", [-1, -2])
 def test_short_tail_of_zeros_is_imported_as_tar_extracts_it_and_sha256_detects_it(
     cluster, tmp_path, member_index
@@ -86,8 +119,7 @@ def test_short_tail_of_zeros_is_imported_as_tar_extracts_it_and_sha256_detects_i
         received_bytes = archive.getmembers()[member_index].offset_data + 5000
     url, sha256, size = f"tar://study::{path}", compute_sha256(path), path.stat().st_size
     assert import_url(cluster, url, sha256=sha256) == files
-    os.truncate(path, received_bytes)
-    os.truncate(path, size)
+    path.write_bytes(path.read_bytes()[:received_bytes].ljust(size, b"\0"))  # It has no hole.
     subprocess.run(["tar", "-xf", path, "-C", write_tree(tmp_path / "extracted", {})], check=True)
     extracted_files = {item.name: item.read_bytes() for item in (tmp_path / "extracted/study").iterdir()}
     assert import_url(cluster, url) == extracted_files != files
@@ -332,3 +364,57 @@ def test_archive_is_imported_from_a_server_without_ranges(cluster, tmp_path, pro
     with serve_in_thread(ThreadingHTTPServer(("127.0.0.1", 0), handler)) as port:
         url = f"{protocol}://::http://127.0.0.1:{port}/{path.name}"
         assert import_url(cluster, url, sha256=compute_sha256(path)) == files
+
+
+@pytest.mark.parametrize("has_sha256", [False, True])
+@pytest.mark.parametrize(
+    ("archive_format", "pass_count"), [("zip", 1), ("tar", 2), ("tar.gz", 2), ("tar-in-zip", 2)]
+)
+def test_archive_is_downloaded_once_or_twice(cluster, tmp_path, archive_format, pass_count, has_sha256):
+    """It has a member of many chunks, small ones in random order, and hard links."""
+    files = create_random_files(100, 100_000, 0) | {"large": create_random_bytes(6 * CHUNK_BYTES + 1, 1)}
+    source, names = write_tree(tmp_path / "study", files), random.Random(0).sample(sorted(files), len(files))
+    for name in names[:5]:
+        os.link(source / name, source / f"{name}-link")
+        files[f"{name}-link"] = files[name]
+        names.append(f"{name}-link")
+    path, url = tmp_path / "archive", "zip://::" if archive_format == "zip" else "tar://::"
+    if archive_format != "zip":
+        options = {"mode": "w:gz", "compresslevel": 0} if archive_format == "tar.gz" else {"mode": "w"}
+        with tarfile.open(path, **options) as archive:
+            for name in names:
+                archive.add(source / name, name)
+    if archive_format == "tar-in-zip":
+        source, names, path, url = tmp_path, ["archive"], tmp_path / "outer", "tar://::zip://archive::"
+    if "zip" in archive_format:
+        with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED, compresslevel=0) as archive:
+            for name in names:
+                archive.write(source / name, name)
+    content, sent_sizes = memoryview(path.read_bytes()), []
+
+    class RangeHandler(SimpleHTTPRequestHandler):
+        def do_HEAD(self):
+            first, _, last = self.headers.get("Range", "bytes=0-").removeprefix("bytes=").partition("-")
+            body = content[int(first) : int(last or len(content)) + 1]
+            self.send_response(206 if "Range" in self.headers else 200)
+            self.send_header("Content-Range", f"bytes {first}-{int(first) + len(body) - 1}/{len(content)}")
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            return body
+
+        def do_GET(self):
+            sent_sizes.append(len(body := self.do_HEAD()))
+            self.wfile.write(body)
+
+    with serve_in_thread(ThreadingHTTPServer(("127.0.0.1", 0), RangeHandler)) as port:
+        sha256 = compute_sha256(path) if has_sha256 else ""
+        assert import_url(cluster, f"{url}http://127.0.0.1:{port}/archive", sha256=sha256) == files
+    assert sum(sent_sizes) <= (2 if has_sha256 else pass_count) * len(content) + 2 * CHUNK_BYTES
+
+
+def test_tar_whose_data_changes_after_its_index_is_refused(cluster, tmp_path):
+    (path := tmp_path / "a.tar").write_bytes(data := create_tar(tmp_path, ""))
+    source = RemoteSource(f"tar://::{path}", [], False, b"", 60)
+    path.write_bytes(flip_bit(data, 150_000))
+    with pytest.raises(UsageError, match="changed during the publish"):
+        publish_source(cluster.config, source, create_dataset_name(), PublishOptions())

@@ -20,7 +20,7 @@ PATHS = {b"a b", "sub-01/é #1".encode(), b"sub-01/.zarray"}
 )
 def test_list_is_read_as_tools_and_editors_save_it(tmp_path, lines, newline, encoding):
     (path := tmp_path / "list").write_bytes(newline.join(lines).encode(encoding))
-    assert read_file_list(str(path)) == PATHS
+    assert read_file_list(str(path)) == PATHS | ({b"sub-01"} if "./sub-01" in lines else set())
 
 
 @pytest.mark.parametrize(

@@ -95,12 +95,13 @@ async def compare_bucket(
     for path, file in target.objects.items():
         if path not in states and not target.is_excluded(path):
             states[path] = FileState.EQUAL if path in has_children and not file.size else FileState.EXTRA
+    kept_paths = (path for path in target.objects if states.get(path) != FileState.EXTRA)
     listed_directories = {
-        parent for path in target.objects for parent in iterate_ancestors(os.path.dirname(path))
+        parent for path in kept_paths for parent in iterate_ancestors(os.path.dirname(path))
     }
     for path, is_parent in has_children.items():
         if not is_parent and path[:-1] not in listed_directories:
-            states[path] = FileState.MISSING
+            states[path] = FileState.MODIFIED if path in target.objects else FileState.MISSING
     return states
 
 

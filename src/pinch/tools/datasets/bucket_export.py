@@ -162,7 +162,8 @@ class _Upload:
             if part.upload_id:
                 self._open_uploads[part.path][1].append(etag)
                 if part.pieces[-1].is_last:
-                    etag = self._target.bucket.complete_upload(part.path, *self._open_uploads[part.path])
+                    upload, size = self._open_uploads[part.path], part.pieces[-1].entry.size
+                    etag = self._target.bucket.complete_upload(part.path, *upload, size)
                     del self._open_uploads[part.path]
             self.etags[part.path] = etag.strip('"')
             self.result.downloaded_bytes += part.size

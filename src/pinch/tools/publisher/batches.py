@@ -13,6 +13,7 @@ from pinch.tools.publisher.source import (
     PieceReader,
     SourceFile,
     Tracking,
+    create_piece,
     create_source_error,
     refuse_credentials,
     refuse_placeholder,
@@ -59,7 +60,7 @@ async def create_batches(
 async def iterate_pieces(files: Iterable[SourceFile]) -> AsyncIterator[Piece]:
     for file in files:
         for index in range(count_chunks(file.size) or 1):
-            yield Piece(file, index, min(CHUNK_BYTES, file.size - index * CHUNK_BYTES))
+            yield create_piece(file, index)
 
 
 def create_batch_uploader(

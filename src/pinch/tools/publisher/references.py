@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable
 
 from pinch.common.system.linux import contains_bytes
 from pinch.model.digest import CHUNK_BYTES
+from pinch.tools.publisher.chunked_reader import ChunkedReader
 from pinch.tools.publisher.hdf5_references import (
     EXTERNAL_LINK,
     EXTERNAL_STORAGE,
@@ -20,7 +21,14 @@ from pinch.tools.publisher.hdf5_references import (
     has_signature,
     list_hdf5_references,
 )
-from pinch.tools.publisher.source import Piece, PieceReader, PublishSource, SourceFile, create_source_error
+from pinch.tools.publisher.source import (
+    Piece,
+    PieceReader,
+    PublishSource,
+    SourceFile,
+    create_piece,
+    create_source_error,
+)
 
 MARKER = b"pinch"  # Each match of OWN_PATH_PATTERN has it.
 CACHED_CHUNK_COUNT = 8
@@ -70,7 +78,7 @@ def check_own_paths(
     `has_file` tells whether the new version has a path, which is relative to the source.
     """
     for file in files:
-        reader = _SourceFileReader(source.read_pieces, file)
+        reader = io.BufferedReader(_SourceFileReader(source.read_pieces, file))
         if not has_signature(reader, min(file.size, CHUNK_BYTES)):
             continue
         for reference in list_hdf5_references(reader):
@@ -89,26 +97,12 @@ def check_own_paths(
                 )
 
 
-class _SourceFileReader(io.BufferedIOBase):
+class _SourceFileReader(ChunkedReader):
     def __init__(self, read_pieces: PieceReader, file: SourceFile) -> None:
-        self._size, self._offset = file.size, 0
+        super().__init__(file.size)
+        self._read_chunk = functools.lru_cache(CACHED_CHUNK_COUNT)(
+            lambda index: next(iter(read_pieces([create_piece(file, index)])))[0]
+        )
 
-        @functools.lru_cache(CACHED_CHUNK_COUNT)
-        def read_chunk(index: int) -> bytes:
-            [(data, _)] = read_pieces([Piece(file, index, min(CHUNK_BYTES, file.size - index * CHUNK_BYTES))])
-            return data
-
-        self._read_chunk = read_chunk
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        self._offset = offset + (0, self._offset, self._size)[whence]
-        return self._offset
-
-    def read(self, size: int | None = -1) -> bytes:
-        end = self._size if size is None or size < 0 else min(self._offset + size, self._size)
-        parts = []
-        while self._offset < end:
-            index, start = divmod(self._offset, CHUNK_BYTES)
-            parts.append(self._read_chunk(index)[start : start + end - self._offset])
-            self._offset += len(parts[-1])
-        return b"".join(parts)
+    def get_chunk(self, index: int) -> bytes:
+        return self._read_chunk(index)

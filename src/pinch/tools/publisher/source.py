@@ -82,6 +82,10 @@ class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.file.size <= MAX_INLINE_BYTES
 
 
+def create_piece(file: SourceFile, chunk_index: int) -> Piece:
+    return Piece(file, chunk_index, min(CHUNK_BYTES, file.size - chunk_index * CHUNK_BYTES))
+
+
 class Tracking(enum.IntEnum):
     """For how long after the start of a read an equal SourceFile proves equal content."""
 
@@ -104,6 +108,8 @@ class PublishSource(abc.ABC):
     mounted_label = ""  # NAME@NUMBER, if the source is in a mount of that version.
     mount_id = ""  # Unique to that mount, if the kernel shows it.
     is_sequential = False  # One process must read all pieces, in order.
+    # If the source dictates the order of reads, a file's position in it. Hard links have the same one.
+    get_position: Callable[[SourceFile], int] | None = None
     keeps_digests = True  # Otherwise, cached digests only resume an interrupted publish.
 
     @abc.abstractmethod
@@ -113,9 +119,6 @@ class PublishSource(abc.ABC):
     @abc.abstractmethod
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         """Called between the first scan and the first read."""
-
-    def prepare_verification(self) -> None:  # noqa: B027
-        """Called before the second reads and the second scan, which must use nothing that is cached."""
 
 
 def create_directory(path: bytes) -> SourceFile:
@@ -212,7 +215,7 @@ def refuse_placeholder(root: bytes, file: SourceFile, data: bytes, has_path: Cal
 def list_placeholders(source: PublishSource, files: Iterable[SourceFile]) -> list[str]:
     """Return an error message for each of the first placeholders, and one for the number of the rest."""
     messages, count = [], 0
-    for file in files:
+    for file in sorted(files, key=source.get_position) if source.get_position else files:
         try:
             if stat.S_ISREG(file.mode) and 0 < file.size <= MAX_PLACEHOLDER_BYTES:
                 [(data, _)] = source.read_pieces([Piece(file, 0, file.size)])

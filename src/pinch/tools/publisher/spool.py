@@ -35,7 +35,7 @@ class SourceFileTable:
 
     def __init__(self, database: sqlite3.Connection, files: Iterable[SourceFile]) -> None:
         self.size = self.file_count = self.latest_ctime_ns = 0
-        self._database = database
+        self.database = database
         self._decode_file = msgspec.msgpack.Decoder(SourceFile).decode
         database.execute("CREATE TABLE files (key BLOB, file BLOB)")
         database.executemany("INSERT INTO files VALUES (?, ?)", map(self._create_row, files))
@@ -60,7 +60,7 @@ class SourceFileTable:
         return create_entry_key(file.path), msgspec.msgpack.encode(file)
 
     def _select_files(self, clause: str, *parameters: bytes) -> Iterator[SourceFile]:
-        rows = self._database.execute(f"SELECT file FROM files {clause}", parameters)
+        rows = self.database.execute(f"SELECT file FROM files {clause}", parameters)
         return (self._decode_file(data) for (data,) in rows)
 
 

@@ -28,10 +28,11 @@ from pinch.tools.publisher.references import check_own_paths
 from pinch.tools.publisher.source import (
     Piece,
     PublishSource,
+    SourceFile,
     create_source_error,
     verify_tree,
 )
-from pinch.tools.publisher.spool import PieceTable, SourceFileTable
+from pinch.tools.publisher.spool import BlobTable, PieceTable, SourceFileTable
 from pinch.tools.publisher.threads import call_in_daemon_thread
 from pinch.tools.publisher.uploader import Uploader
 
@@ -72,11 +73,30 @@ class SourceTransfer:
     async def upload_source(self, previous_tree: VersionTree | None, defers_chunks: bool = False) -> None:
         """Add every piece to the manifest, and store its chunk unless defers_chunks."""
         self._previous_tree = previous_tree
+        if self._source.get_position:
+            await self._upload_in_source_order(self._source.get_position)
+            return
         batches = create_batches(
             iterate_pieces(self._files.iterate_in_manifest_order()), self._source.batch_piece_count
         )
         known_batches = (await self._add_known_contents(batch) async for batch in batches)
         await self._upload_batches(known_batches, self._files.size, self._manifest.add_piece, defers_chunks)
+
+    async def _upload_in_source_order(self, get_position: Callable[[SourceFile], int]) -> None:
+        """The manifest needs its own order, so the contents wait in a table."""
+        contents = BlobTable(self._files.database, "source_contents")
+        files = {get_position(file): file for file in self._files.iterate_in_scan_order() if file.size}
+
+        def create_key(piece: Piece) -> bytes:
+            return b"%d %d" % (get_position(piece.file), piece.chunk_index)
+
+        await self._upload_batches(
+            create_batches(iterate_pieces(map(files.__getitem__, sorted(files)))),
+            sum(file.size for file in files.values()),
+            lambda piece, content: contents.add_value(create_key(piece), content),
+        )
+        async for piece in iterate_pieces(self._files.iterate_in_manifest_order()):
+            self._manifest.add_piece(piece, contents.find_value(create_key(piece)) or b"")
 
     async def _add_known_contents(self, batch: list[Piece]) -> list[Piece]:
         """Fill in cached digests. An inline file's data comes from _previous_tree, if its digest matches."""
@@ -149,7 +169,6 @@ class SourceTransfer:
         )
 
     async def verify_source(self) -> None:
-        await call_in_daemon_thread(self._source.prepare_verification)
         await self._verify_untracked_pieces()
         earlier_scan, later_scan = self._files.iterate_in_scan_order(), self._source.scan_files()
         while True:
@@ -197,6 +216,9 @@ class SourceTransfer:
                 raise create_source_error(self._root, piece.file.path, "it changed during the publish")
 
         await self.upload_pages(pages)
+        pieces = list(digests)
+        if get_position := self._source.get_position:
+            pieces.sort(key=lambda piece: (get_position(piece.file), piece.chunk_index))
         await self._upload_batches(
-            create_batches(chain_items(digests)), sum(piece.size for piece in digests), check_digest
+            create_batches(chain_items(pieces)), sum(piece.size for piece in pieces), check_digest
         )

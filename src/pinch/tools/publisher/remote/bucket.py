@@ -2,10 +2,12 @@
 
 import base64
 import hashlib
+import itertools
 import os
 from functools import partial
 from typing import Any
 
+from pinch.model.names import decode_key
 from pinch.tools.publisher.remote.s3_files import S3Files
 from pinch.tools.publisher.source import SourceError, SourceFile
 
@@ -53,12 +55,21 @@ class Bucket(S3Files):
     def create_upload(self, path: bytes) -> str:
         return str(self._send_request("create_multipart_upload", path)["UploadId"])
 
-    def complete_upload(self, path: bytes, upload_id: str, etags: list[str]) -> str:
+    def complete_upload(self, path: bytes, upload_id: str, etags: list[str], size: int) -> str:
+        """`path` has no earlier object. A store may refuse the repetition of a request that has succeeded."""
         parts = {"Parts": [{"ETag": etag, "PartNumber": number} for number, etag in enumerate(etags, 1)]}
-        response = self._send_request(
-            "complete_multipart_upload", path, UploadId=upload_id, MultipartUpload=parts
-        )
-        return str(response["ETag"])
+        options, attempts = {"UploadId": upload_id, "MultipartUpload": parts}, itertools.count()
+
+        def request_completion() -> str:
+            is_retry = next(attempts) > 0
+            try:
+                return str(self._request_key("complete_multipart_upload", path, **options)["ETag"])
+            except FileNotFoundError:  # NoSuchUpload.
+                if is_retry and (file := self._request_file(path)).size == size:
+                    return file.validator
+                raise
+
+        return self._call(path, request_completion)
 
     def abort_upload(self, path: bytes, upload_id: str) -> None:
         """Make one attempt."""
@@ -68,7 +79,7 @@ class Bucket(S3Files):
         self._send_request("delete_object", path)
 
     def _get_key(self, path: bytes) -> str:
-        return self._get_prefix(b"") + os.fsdecode(path)
+        return self._get_prefix(b"") + decode_key(path)
 
     def _send_request(self, method: str, path: bytes, **options: object) -> dict[str, Any]:
         return self._call(path, partial(self._request_key, method, path, **options))

@@ -8,7 +8,7 @@ from pinch.tools.publisher.exclusions import iterate_ancestors
 
 
 def read_file_list(list_path: str) -> set[bytes]:
-    """Return the files that `list_path` names, one on a line. `-` is standard input.
+    """Return the paths that `list_path` names, one on a line. `-` is standard input.
 
     A line that ends with a slash, as `rclone lsf -R` prints, must be a directory above one of the files.
     """
@@ -39,4 +39,4 @@ def read_file_list(list_path: str) -> set[bytes]:
         )
     if not paths:
         raise UsageError(f"--files-from {list_path} names no file")
-    return paths - parents  # `find` prints a directory without a final slash.
+    return paths

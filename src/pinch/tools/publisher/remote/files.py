@@ -19,6 +19,7 @@ from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
+from pinch.model.names import decode_key, encode_key
 from pinch.tools.publisher.placeholders import SUBMODULE_PATH_PATTERN
 from pinch.tools.publisher.remote.errors import find_cause, is_permanent
 from pinch.tools.publisher.source import (
@@ -32,6 +33,7 @@ from pinch.tools.publisher.source import (
 from pinch.tools.publisher.threads import map_in_threads
 
 MIN_BACKOFF_SECONDS = 0.1
+LOCAL_PROTOCOLS = ("file", "local")  # Their names have the locale's encoding.
 TIME_TAG_PREFIX = "time/"  # Marks a web server's ETag, which may stand for no more than a size and an mtime.
 LINK_PROBLEM = "it is a link or a special file: unpack or download the source, or pass --exclude"
 LIST_REMEDY = "name its files with --files-from, for example from the site's manifest or `rclone lsf -R`"
@@ -48,6 +50,13 @@ class ListedPath(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def redact_urls(text: str) -> str:
     """Remove passwords, and queries, which may be signatures."""
     return re.sub(r"(://[^\s?]*)\?\S*", r"\1", re.sub(r"://[^/\s]*@", "://", text))
+
+
+def decode_url(url: str) -> str:
+    """Like a path of a version, a command's URL is UTF-8 in every locale, unless its bytes are no UTF-8."""
+    with contextlib.suppress(UnicodeError):
+        return os.fsencode(url).decode()
+    return url
 
 
 def create_remote_file(
@@ -77,18 +86,21 @@ class RemoteFiles(abc.ABC):
     verb = "read"  # For the message of a timeout.
 
     def __init__(self, url: str, timeout_seconds: float, file_name: bytes = b"") -> None:
-        self.url = url
+        self.url = self._convert_url(url)
         self.file_name = file_name
         self._timeout_seconds = timeout_seconds
         self._stall_seconds = timeout_seconds / 2  # A stalled request is repeated once.
         self._lock = threading.RLock()
+
+    def _convert_url(self, url: str) -> str:
+        return decode_url(url)
 
     def __reduce__(self) -> tuple[object, ...]:
         return type(self), (self.url, self._timeout_seconds, self.file_name)
 
     @property
     def root(self) -> bytes:
-        url = os.fsencode(redact_urls(self.url))
+        url = encode_key(redact_urls(self.url))
         return url.rpartition(b"/")[0] if self.file_name else url
 
     def create_error(self, path: bytes, problem: str) -> SourceError:
@@ -173,7 +185,10 @@ class RemoteFiles(abc.ABC):
         return self._call(path := piece.file.path, read_data)
 
     def _get_remote_path(self, root: str, path: bytes) -> str:
-        return os.fsdecode(join_path(os.fsencode(root), path)) if path and not self.file_name else root
+        return f"{root}{'/' * bool(root)}{self._decode_path(path)}" if path and not self.file_name else root
+
+    def _decode_path(self, path: bytes) -> str:
+        return decode_key(path)
 
     def _call(self, path: bytes, function: Callable[[], R]) -> R:
         """Each backend has its own exceptions, so any that is not known to be permanent is retried."""

@@ -7,14 +7,21 @@ from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 from typing import Any
 
-from fsspec.core import url_to_fs
+from fsspec.core import split_protocol, url_to_fs
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.ftp import FTPFileSystem
 from fsspec.implementations.http import HTTPFileSystem
 
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
-from pinch.tools.publisher.remote.files import LINK_PROBLEM, ListedPath, RemoteFiles, create_remote_file
+from pinch.model.names import encode_key
+from pinch.tools.publisher.remote.files import (
+    LINK_PROBLEM,
+    LOCAL_PROTOCOLS,
+    ListedPath,
+    RemoteFiles,
+    create_remote_file,
+)
 from pinch.tools.publisher.source import Piece, SourceError, SourceFile, create_directory, create_source_error
 
 VALIDATOR_FIELDS = ("ETag", "etag")
@@ -32,6 +39,19 @@ class FsspecFiles(RemoteFiles):
             raise ValueError("its listing may omit files: name the server's URL itself, with --files-from")
         file_system.dircache.use_listings_cache = False  # As an option, the SFTP backend would reject it.
         return file_system, path.rstrip("/")
+
+    @staticmethod
+    def _is_local(url: str) -> bool:
+        return (split_protocol(url.rpartition("::")[2])[0] or "file") in LOCAL_PROTOCOLS
+
+    def _convert_url(self, url: str) -> str:
+        return url if self._is_local(url) else super()._convert_url(url)
+
+    def _encode_name(self, name: str) -> bytes:
+        return os.fsencode(name) if self._is_local(self.url) else encode_key(name)
+
+    def _decode_path(self, path: bytes) -> str:
+        return os.fsdecode(path) if self._is_local(self.url) else super()._decode_path(path)
 
     def _open_connection(self) -> bool:
         """Other backends may have one connection or file position for all threads."""
@@ -51,7 +71,7 @@ class FsspecFiles(RemoteFiles):
             return b""
         if has_slash:
             raise create_source_error(self.root, b"", "it is no directory that can be listed")
-        return os.fsencode(root.rpartition("/")[2])
+        return self._encode_name(root.rpartition("/")[2])
 
     def iterate_listing(self, is_skipped: Callable[[bytes], bool]) -> Iterator[ListedPath]:
         """fsspec's `find` omits a directory that it cannot list."""
@@ -73,7 +93,7 @@ class FsspecFiles(RemoteFiles):
             if details["type"] == "directory":
                 name = name.removesuffix("/")
             if name or details["size"]:  # Otherwise, it is an object store's marker of `directory`.
-                children.append(self._describe_path(join_path(directory, os.fsencode(name)), details))
+                children.append(self._describe_path(join_path(directory, self._encode_name(name)), details))
         return children
 
     def _request_file(self, path: bytes) -> SourceFile:

@@ -2,7 +2,6 @@
 
 import contextlib
 import ftplib
-import os
 from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
@@ -10,6 +9,7 @@ from typing import Any
 from fsspec.core import url_to_fs
 
 from pinch.model.digest import CHUNK_BYTES
+from pinch.model.names import encode_key
 from pinch.tools.publisher.remote.files import LIST_REMEDY, RemoteFiles, create_remote_file
 from pinch.tools.publisher.remote.timeouts import create_timeout_options
 from pinch.tools.publisher.source import Piece, SourceError, SourceFile
@@ -32,7 +32,7 @@ class FtpFiles(RemoteFiles):
             self.fetch_file(b"")
         except SourceError as error:
             raise SourceError(f"{error}. If it is a directory, {LIST_REMEDY}") from None
-        return os.fsencode(name)
+        return encode_key(name)
 
     def _request_file(self, path: bytes) -> SourceFile:
         with self._use_connection(path) as (connection, remote_path):

@@ -1,7 +1,5 @@
 """Reads named files from a web server."""
 
-import io
-import os
 from functools import cached_property, partial
 from http import HTTPStatus
 from typing import Any
@@ -144,46 +142,6 @@ class HttpFiles(RemoteFiles):
             response.close()
             raise ValueError(problem)
         return response
-
-
-class HttpFileReader(io.RawIOBase):
-    """The file at a URL. Without range requests, a seek to an earlier chunk restarts the download."""
-
-    def __init__(self, files: HttpFiles) -> None:
-        self._files = files
-        self._file = files.fetch_file(b"")
-        self._offset, self._chunk_index, self._chunk = 0, -1, b""
-        if self._file.size > CHUNK_BYTES:
-            files.probe_ranges(b"")
-
-    def readable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
-        return True
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        offset += {os.SEEK_SET: 0, os.SEEK_CUR: self._offset, os.SEEK_END: self._file.size}[whence]
-        if offset < 0:
-            raise OSError(f"negative offset {offset}")  # zipfile expects that of a short file.
-        self._offset = offset
-        return offset
-
-    def readinto(self, buffer: Any) -> int:
-        if self._offset >= self._file.size:
-            return 0
-        index, start = divmod(self._offset, CHUNK_BYTES)
-        if index != self._chunk_index:
-            piece = Piece(self._file, index, min(CHUNK_BYTES, self._file.size - index * CHUNK_BYTES))
-            self._chunk_index, self._chunk = index, self._files.read_pieces([piece])[0][0]
-        data = self._chunk[start : start + len(buffer)]
-        buffer[: len(data)] = data
-        self._offset += len(data)
-        return len(data)
-
-    def close(self) -> None:
-        self._files.close_stream()
-        super().close()
 
 
 def _get_name(url: str) -> bytes:

@@ -1,7 +1,6 @@
 """Lists and reads the objects below an S3 prefix. s3fs provides the client and its settings."""
 
 import contextlib
-import os
 from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 from typing import Any
@@ -10,6 +9,7 @@ from fsspec.asyn import sync
 from fsspec.core import url_to_fs
 
 from pinch.model.digest import CHUNK_BYTES
+from pinch.model.names import decode_key, encode_key
 from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME, describe_partial_file
 from pinch.tools.publisher.remote.files import ListedPath, RemoteFiles, create_remote_file
 from pinch.tools.publisher.remote.timeouts import create_timeout_options
@@ -41,7 +41,7 @@ class S3Files(RemoteFiles):
         except SourceError:  # If it is not absent, the listing fails in the same way, and says why.
             return b""
         if not self._has_children(b""):
-            return os.fsencode(key.rpartition("/")[2])
+            return encode_key(key.rpartition("/")[2])
         if file.size:
             problem = "it is both an object and a directory: end the URL with a slash for the directory"
             raise self.create_error(b"", problem)
@@ -52,7 +52,7 @@ class S3Files(RemoteFiles):
         file_system, bucket, key, _ = self._call(b"", lambda: self._location)
         names = key.split("/") if key else []
         for depth in range(len(names)):
-            marker_key = "/".join([*names[:depth], os.fsdecode(EXPORT_MARKER_NAME)])
+            marker_key = "/".join([*names[:depth], decode_key(EXPORT_MARKER_NAME)])
             options = {"Bucket": bucket, "Key": marker_key, **file_system.req_kw}
             try:
                 self._call(b"", partial(file_system.call_s3, "head_object", **options))
@@ -80,7 +80,7 @@ class S3Files(RemoteFiles):
         while True:
             page = self._call(b"", partial(self._request_page, prefix, **options))
             for item in page.get("Contents", ()):
-                yield _describe_object(os.fsencode(item["Key"].removeprefix(prefix)), item["Size"], item)
+                yield _describe_object(encode_key(item["Key"].removeprefix(prefix)), item["Size"], item)
             if not page.get("IsTruncated"):
                 return
             options = {"ContinuationToken": page["NextContinuationToken"]}

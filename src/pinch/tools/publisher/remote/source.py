@@ -1,8 +1,9 @@
 """A URL, as the source of a publish."""
 
+import contextlib
 import os
 from collections.abc import Collection, Iterable, Iterator
-from itertools import islice, takewhile
+from itertools import compress, islice, takewhile
 from operator import eq
 
 import msgspec
@@ -22,6 +23,7 @@ from pinch.tools.publisher.remote.http_files import HttpFiles
 from pinch.tools.publisher.remote.s3_files import S3Files
 from pinch.tools.publisher.source import (
     PublishSource,
+    SourceError,
     SourceFile,
     check_limits,
     create_directory,
@@ -71,10 +73,13 @@ class RemoteSource(PublishSource):
         self._archive = self._files if isinstance(self._files, ArchiveFiles) else None
         if sha256 and not self._archive:
             raise UsageError("--sha256 applies to an archive, such as tar://::FILE or zip://::URL")
-        self._sha256 = sha256
-        self._check_archive()
+        if self._archive:
+            self._archive.load_index(sha256)
+            self.get_position, self.is_sequential = self._archive.get_position, True
         self._files.file_name = b"" if listed_paths else self._files.find_file_name()
-        self._listed_paths = [self._files.file_name] if self._files.file_name else listed_paths
+        self._listed_paths = (
+            {self._files.file_name} if self._files.file_name else self._remove_directories(listed_paths)
+        )
         self.root = self._files.root
         self.identity = repr(url)
         self.read_pieces = self._files.read_pieces
@@ -116,12 +121,18 @@ class RemoteSource(PublishSource):
                 self.is_sequential = not self._files.has_ranges
             wait_for_timestamp_tick(latest_ctime_ns, HTTP_TIMESTAMP_TICK_SECONDS)
 
-    def prepare_verification(self) -> None:
-        self._check_archive()
+    def _remove_directories(self, paths: Collection[bytes]) -> set[bytes]:
+        """`find` prints a directory without a final slash, but a store may have an object with that name."""
 
-    def _check_archive(self) -> None:
-        if self._archive:
-            self._archive.check_archive(self._sha256)
+        def has_data(path: bytes) -> bool:
+            with contextlib.suppress(SourceError):
+                return not isinstance(self._files, FtpFiles) and self._files.fetch_file(path).size > 0
+            return False
+
+        parents = list(
+            {item for path in paths for item in iterate_ancestors(os.path.dirname(path))} & {*paths}
+        )
+        return {*paths}.difference(parents).union(compress(parents, map_in_threads(has_data, parents)))
 
     def _is_skipped(self, path: bytes) -> bool:
         return self.path_filter.exclusions.is_excluded(path) or (
