@@ -7,3 +7,5 @@ Found by a model tester. The run exited with 0.
 **Fix.** A listing resolves its prefix with the read's function, and its keys keep the prefix's spelling.
 
 **Tests.** `tests/unit/test_gateway_listing.py`, and `tests/libraries/test_gateway_namespace.py`.
+
+**A sibling.** s3fs reads `BUCKET//group`, but lists `group/`, so Zarr found no members there either. No listing can match that, so a key with a leading slash is refused, and fails the run.

@@ -32,7 +32,7 @@ SWALLOWING_READERS = {
         file = dataset.open("data.bin")
         with contextlib.suppress(Exception):
             file.read()
-        for operation in (lambda: file.read(1), dataset.listdir):
+        for operation in (lambda: file.read(1), dataset.listdir, file.close, dataset.close):
             pytest.raises(pinch.ChunkUnavailableError, operation)
         print("swallowed")
     """,

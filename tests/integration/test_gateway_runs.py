@@ -5,6 +5,7 @@ import shlex
 import signal
 import subprocess
 import textwrap
+from pathlib import Path
 
 import psutil
 import pytest
@@ -69,6 +70,11 @@ def continue_client(analysis):
     """Return the client's next line."""
     print(file=analysis.process.stdin, flush=True)
     return analysis.process.stdout.readline()
+
+
+def get_anonymous_bytes(process):
+    memory = process.memory_info()
+    return memory.rss - memory.shared
 
 
 def test_run_with_only_the_gateway_needs_no_fuse(cluster, version):
@@ -170,26 +176,90 @@ def test_abandoned_request_fails_the_run(cluster, version, tmp_path, stopped_rol
     assert "has abandoned" in analysis.finish(69).stderr
 
 
-@pytest.mark.parametrize(("read_bytes", "expected_status"), [(100, 0), (1 << 20, 69)])
-def test_client_that_leaves_a_body_must_have_unread_data(
-    cluster, version, tmp_path, read_bytes, expected_status
+@pytest.mark.parametrize("headers", [{}, {"Range": "bytes=0-"}], ids=["whole", "open-ended"])
+@pytest.mark.parametrize(
+    ("read_bytes", "expected_line", "expected_status"),
+    [(100, "100", 0), (1 << 16, "65536", 0), (2 << 20, "TimeoutError", 69)],
+    ids=["unread", "all-read", "timeout"],
+)
+def test_client_may_leave_a_body_unless_it_has_waited(
+    cluster, version, tmp_path, headers, read_bytes, expected_line, expected_status
 ):
+    """Only the first 64 KiB are cached."""
     code = f"""
-        print_result(send_request("0-{(1 << 20) - 1}"))
+        print_result(send_request("0-65535"))
         input()
-        connection = send_request("0-")
+        connection = http.client.HTTPConnection(url.netloc)
+        connection.request("GET", f"{{url.path}}/large", headers={headers!r})
         with connection.getresponse() as response:
-            print(len(response.read({read_bytes})), end=" ")
+            connection.sock.settimeout(0.5)
+            try:
+                result = len(response.read({read_bytes}))
+            except TimeoutError:
+                result = "TimeoutError"
         connection.close()
-        print("closed", flush=True)
+        print(result, flush=True)
     """
     analysis, agent, _ = start_client(cluster, version, code, tmp_path)
-    assert continue_client(analysis) == f"206 {1 << 20}\n"
+    assert continue_client(analysis) == "206 65536\n"
     agent.send_signal(signal.SIGSTOP)
     line = continue_client(analysis)
     agent.send_signal(signal.SIGCONT)
-    assert line == f"{read_bytes} closed\n"
+    assert line == f"{expected_line}\n"
     analysis.finish(expected_status)
+
+
+def test_unread_data_does_not_count_as_read(cluster, tmp_path):
+    files = {str(index): create_random_bytes(2 << 20, index) for index in range(16)}
+    code = """
+        import sys, time, urllib.request
+
+        for index in range(16):
+            headers = {"Range": "bytes=100000-"} if index % 2 else {}
+            request = urllib.request.Request(f"{sys.argv[1]}/{index}", headers=headers)
+            with urllib.request.urlopen(request) as file:
+                print(file.read(4096)[-8:].hex())
+                time.sleep(0.02)
+    """
+    options = ["--max-fetch", "1200KiB", "--stall-timeout", "1"]
+    outcome = Analysis(
+        cluster, cluster.publish_files(files).label, code, tmp_path, options, ["{http}"]
+    ).finish()
+    expected = [data[index % 2 * 100000 :][4088:4096].hex() for index, data in enumerate(files.values())]
+    assert outcome.stdout.split() == expected
+
+
+def test_lost_chunk_after_unread_data_does_not_fail_the_run(cluster, tmp_path):
+    version = cluster.publish_files(FILES)
+    digest = create_chunk_reference(LARGE[CHUNK_BYTES : 2 * CHUNK_BYTES]).digest
+    for (path,) in cluster.find_chunk_files(version.dataset_id, digest).values():
+        path.unlink()
+    code = f"""
+        import time
+        with (connection := send_request("{CHUNK_BYTES - 65536}-")).getresponse() as response:
+            print(len(response.read(52000)))
+            time.sleep(4)  # The gateway gives up on a lost chunk sooner.
+    """
+    analysis, _, _ = start_client(cluster, version, code, tmp_path)
+    assert analysis.finish(0, "\n").stdout == "52000\n"
+
+
+@pytest.mark.parametrize("byte_range", ["0-", f"0-{len(LARGE) - 1}"])
+def test_open_responses_hold_bounded_memory(cluster, version, tmp_path, byte_range):
+    code = f"""
+        responses = [send_request({byte_range!r}).getresponse() for _ in range(300)]
+        print(sum(len(response.read(2048)) for response in responses), flush=True)
+        input()
+    """
+    analysis, _, gateway = start_client(cluster, version, code, tmp_path)
+    initial_bytes = get_anonymous_bytes(gateway)
+    assert continue_client(analysis) == f"{300 * 2048}\n"
+    (port,) = {item.laddr.port for item in gateway.net_connections()}
+    sockets = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    queued_bytes = sum(int(fields[4][:8], 16) for fields in sockets if fields[1].endswith(f":{port:04X}"))
+    held_bytes = get_anonymous_bytes(gateway) - initial_bytes
+    analysis.finish(0 if byte_range == "0-" else 69, "\n")
+    assert held_bytes + queued_bytes < 80 << 20
 
 
 def test_request_that_is_abandoned_just_before_the_exit_fails_the_run(cluster, version):

@@ -81,7 +81,6 @@ def test_file_object_behaves_like_a_local_file(run_code):
         pytest.raises(IsADirectoryError, dataset.open, "text")
         pytest.raises(NotADirectoryError, dataset.listdir, "large.bin")
         pytest.raises(io.UnsupportedOperation, file.write, b"x")
-        pytest.raises(pinch.UsageError, pinch.open, name + "@2")
         print(dataset.version[-2:])
     """
     assert run_code(code) == "@1\n"

@@ -49,20 +49,27 @@ def test_commands_use_the_pinned_version(cluster, name, tmp_path):
     assert result.stdout.split() == ["1", "1", "1", "only-1", "1", "1", f"{name}@1", f"{name}@1", "1", "2"]
 
 
-def test_another_version_is_an_error(cluster, name, tmp_path):
-    commands = [
-        f"{PINCH} cat {name}@2/gain",
-        f"{PINCH} ls {name}@new",
-        f"{PINCH} export {name}@2 copy",
-        f"{PINCH} diff {name} {name}@2",
-        f"{PINCH} plan {name}@2 true",
-        f"{PINCH} run {name}@new true",
-        f"{PINCH} mount {name}@2 data",
-        f"PINCH_AGENT=absent {PINCH} cat {name}@2/gain",
-    ]
-    result = run_shell(cluster, f"{name}@1", "".join(f"{line}; echo $?\n" for line in commands), tmp_path)
-    assert (result.returncode, result.stdout.split()) == (0, ["2"] * len(commands))
-    assert result.stderr.count(f"this run has pinned {name}@1") == len(commands)
+@pytest.mark.parametrize(
+    ("command", "expected_status"),
+    [
+        ("{pinch} cat {name}@2/gain", 69),
+        ("{pinch} ls {name}@new", 69),
+        ("{pinch} export {name}@2 copy", 69),
+        ("{pinch} diff {name} {name}@2", 69),
+        ("{pinch} run {name}@new true", 69),
+        ("{pinch} mount {name}@2 data", 69),
+        ("{pinch} plan {name}@2 true", 0),  # It reads no data.
+        (
+            "PINCH_AGENT=absent {pinch} cat {name}@2/gain",
+            0,
+        ),  # Like a submitted job, it is no part of the run.
+    ],
+)
+def test_another_version_is_an_error(cluster, name, tmp_path, command, expected_status):
+    """A refused read fails the run, even if the analysis ignores it."""
+    result = run_shell(cluster, f"{name}@1", f"{command.format(pinch=PINCH, name=name)}; echo $?", tmp_path)
+    assert (result.returncode, result.stdout) == (expected_status, "2\n")
+    assert f"this run has pinned {name}@1" in result.stderr
 
 
 def test_nested_run_and_other_datasets_keep_their_versions(cluster, name, tmp_path):

@@ -130,7 +130,7 @@ def test_digest_works_wherever_a_number_does(study, cluster, tmp_path):
     python = [sys.executable, "-c", code]
     assert study.run_pinch("run", reference, *python).stdout.strip() == study.version.label
     assert study.run_pinch("run", study.version.label, *python).stdout.strip() == study.version.label
-    assert "has pinned" in study.run_pinch("run", later.label, *python, status=1).stderr
+    assert "has pinned" in study.run_pinch("run", later.label, *python, status=69).stderr
     assert subprocess.check_output(python, env=study.environment, text=True).strip() == study.version.label
     assert (
         "no version number" in study.run_pinch("cat", f"pinch://{name}@{digest[:12]}/in/x", status=2).stderr

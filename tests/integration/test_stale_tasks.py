@@ -46,6 +46,9 @@ STALE_SCRIPTS = {
     "url": run_python("import fsspec; fsspec.filesystem('pinch').glob(d.get_url('grown/*'))"),
     "cat": f"{PINCH} cat $PINCH_VERSION/edited/small",
     # These read no changed path, but Pinch cannot know that.
+    "url-for-a-job": "echo {url}/edited/small",
+    "url-with-a-variable": "echo {url}/edited/s$SUFFIX",
+    "url-of-a-handle": run_python("print(d.get_url('edited'))"),
     "pickle": run_python("pickle.dumps(d)"),
     "export": f"{PINCH} export $PINCH_VERSION/same copy",
     "nested": f"{PINCH} run $PINCH_VERSION --no-mount true",
@@ -57,6 +60,8 @@ CURRENT_SCRIPTS = {
     "sibling": "cat $D/edited/other $D/grown/old",
     "still-absent": "test ! -e $D/grown/never",
     "unchanged-handle": run_python("d.open('same/large').read(); d.listdir('same'); d.exists('grown/never')"),
+    "unchanged-url": "echo {url}/same '{url}/edited/other' {url}/same/*",
+    "unchanged-url-of-a-handle": run_python("print(d.get_url('same/*'))"),
     "unchanged-cat": f"{PINCH} cat $PINCH_VERSION/same/small",
 }
 
@@ -145,8 +150,19 @@ def test_process_of_a_task_cannot_use_a_dataset_without_the_agent(study, prefix)
         f"{PINCH} run {label} --no-mount true",
     ):
         cleared = f"{prefix} env -i PINCH_CONFIG=$PINCH_CONFIG HOME=$TMPDIR PATH=$PATH"
-        script = f"if {cleared} {command}; then exit 1; fi; {cleared} PINCH_AGENT=$PINCH_AGENT {command}"
-        assert "belongs to a study's task" in study.run_task("task", script).stderr
+        result = study.run_task("task", f"{cleared} {command} || true", status=69)
+        assert "belongs to a study's task" in result.stderr
+        study.run_task("task", f"{cleared} PINCH_AGENT=$PINCH_AGENT {command}")
+
+
+def test_container_with_the_variables_of_a_task_cannot_use_a_dataset(study):
+    """It sees neither the task's agent nor its supervisor."""
+    container = "unshare --net --pid --fork --mount-proc"
+    code = "import contextlib, pinch\nwith contextlib.suppress(Exception): pinch.open()"
+    for command in (shlex.join([sys.executable, "-c", code]), f"{PINCH} cat $PINCH_VERSION/same/small"):
+        assert (
+            "belongs to a study's task" in study.run_task("task", f"{container} {command}", status=2).stderr
+        )
 
 
 def test_mixed_inputs_are_committed_only_without_a_stale_task(study, source):

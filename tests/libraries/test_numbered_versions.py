@@ -136,7 +136,8 @@ def test_names_are_refused_without_a_launcher(cluster, tmp_path):
     name = publish_first_version(cluster)
     references = [name, f"{name}@stable", f"{name}@latest", "", f"{name}@1", name, f"{name}@2"]
     result = run_script(cluster, READ_REFERENCES, tmp_path, *references)
-    assert result.stdout.split() == [*["refused"] * 4, "1", "refused", "pinned"], result.stderr
+    assert result.stdout.split() == [*["refused"] * 4, "1", "refused"], result.stderr
+    assert result.returncode == 2 and "has pinned" in result.stderr  # That refusal never returns.
 
 
 def test_names_mean_the_versions_of_the_run(cluster, tmp_path):
@@ -149,9 +150,6 @@ def test_names_mean_the_versions_of_the_run(cluster, tmp_path):
         input()
         for reference in (name, f"{name}@stable", f"{name}@latest", f"{name}@1"):
             assert pinch.resolve(reference) == pinch.open(reference).version == pinch.open().version
-        for function in (pinch.resolve, pinch.open):
-            for reference in (f"{name}@2", f"{other_name}@stable"):
-                pytest.raises(pinch.UsageError, function, reference).match("has pinned")
         code = "import pinch, sys; print(*(pinch.open(name).get_url('value') for name in sys.argv[1:]))"
         subprocess.run([sys.executable, "-c", code, name, other_name], check=True)
     """
@@ -160,6 +158,23 @@ def test_names_mean_the_versions_of_the_run(cluster, tmp_path):
     for item in (name, other_name):
         publish_second_version(cluster, item)
     assert analysis.finish(0, "\n").stdout == f"pinch://{name}@1/value pinch://{other_name}@1/value\n"
+
+
+@pytest.mark.parametrize("function_name", ["open", "resolve"])
+@pytest.mark.parametrize("reference", ["{name}@2", "{other_name}@stable"])
+def test_caught_refusal_of_another_version_fails_the_run(cluster, tmp_path, function_name, reference):
+    name, other_name = publish_first_version(cluster), publish_first_version(cluster)
+    for item in (name, other_name):
+        publish_second_version(cluster, item)
+    code = f"""
+        import pinch, pytest
+
+        pinch.open("{other_name}@1")
+        reference = "{reference.format(name=name, other_name=other_name)}"
+        print(pytest.raises(pinch.UsageError, pinch.{function_name}, reference).match("has pinned"))
+    """
+    outcome = Analysis(cluster, f"{name}@1", code, tmp_path, ["--no-mount"]).finish(69)
+    assert outcome.stdout == "True\n" and "has pinned" in outcome.report["failure"]
 
 
 def test_resolve_without_a_launcher_opens_nothing(cluster, tmp_path):
@@ -193,17 +208,18 @@ def test_run_of_another_version_refuses_a_pickle_at_its_first_use(cluster, tmp_p
     pickled = run_script(cluster, code, tmp_path, f"{name}@1").stdout
     publish_second_version(cluster, name)
     code = """
-        import pickle, sys, fsspec, pinch, pytest
+        import contextlib, pickle, sys, fsspec
 
         own_mapper = fsspec.get_mapper(f"pinch://{sys.argv[1]}")
         assert own_mapper["value"] == b"2"
         dataset, file, mapper = pickle.loads(bytes.fromhex(sys.argv[2]))
-        for read in (dataset.listdir, file.read, lambda: mapper["value"]):
-            pytest.raises(pinch.UsageError, read).match("has pinned")
-        assert own_mapper["value"] == b"2"
+        print(own_mapper["value"], flush=True)
+        with contextlib.suppress(Exception):
+            print([dataset.listdir, file.read, lambda: mapper["value"]][int(sys.argv[3])]())
     """
-    result = run_script(cluster, code, tmp_path, f"{name}@2", pickled)
-    assert result.returncode == 0, result.stderr
+    for index in range(3):
+        result = run_script(cluster, code, tmp_path, f"{name}@2", pickled, index)
+        assert (result.returncode, result.stdout) == (2, "b'2'\n") and "has pinned" in result.stderr
 
 
 @pytest.mark.pinned
@@ -226,7 +242,8 @@ def test_standing_worker_gives_no_library_another_version(cluster, sources, tmp_
             pickles = {library: pickle.dumps(create(url)) for library, (create, _) in LIBRARIES.items()}
             pickle.dump(pickles, sys.stdout.buffer)
         else:
-            outputs = [subprocess.check_output([sys.executable, __file__, name, item]) for item in numbers]
+            command = ["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION", sys.executable, __file__, name]
+            outputs = [subprocess.check_output([*command, item]) for item in numbers]
             with distributed.Client(processes=False, dashboard_address=None) as client:
                 for pickles in map(pickle.loads, outputs):
                     futures = (client.submit(read_object, *item, pure=False) for item in pickles.items())
@@ -236,7 +253,8 @@ def test_standing_worker_gives_no_library_another_version(cluster, sources, tmp_
 
     name = cluster.publish_directory(sources[0]).dataset_name
     cluster.publish_directory(sources[1], name)
-    output = run_command(cluster, [sys.executable, write_script(tmp_path, code), name, 2, 1], tmp_path).stdout
+    command = [sys.executable, write_script(tmp_path, code), name, 2, 1]
+    output = run_command(cluster, command, tmp_path, f"{name}@2", ["--no-mount"], expected_status=69).stdout
     own_outcomes, other_outcomes = map(json.loads, output.splitlines())
     assert own_outcomes == dict.fromkeys(LIBRARIES, 2)
     assert other_outcomes == dict.fromkeys(LIBRARIES, "refused")
@@ -259,16 +277,18 @@ def test_zarr_takes_no_refusal_for_an_absent_chunk(cluster, sources, tmp_path, z
             print(zarr.open(f"{url}@2/data.zarr/value", mode="r")[0])
             with pytest.raises(pinch.UsageError, match="has pinned"):
                 pickle.loads(bytes.fromhex(sys.argv[3]))[0]
+            print("refused")
     """
     name = cluster.publish_directory(sources[0]).dataset_name
     cluster.publish_directory(sources[1], name)
 
-    def run_reader(*arguments):
+    def run_reader(*arguments, **options):
         command = [sys.executable, write_script(tmp_path, code), name, *arguments]
-        return run_command(cluster, command, tmp_path, zarr_version=zarr_version).stdout.strip()
+        return run_command(cluster, command, tmp_path, zarr_version=zarr_version, **options).stdout.strip()
 
     pickled = run_reader("create")
-    assert [run_reader(mode, pickled) for mode in ("read", "refuse")] == ["1", "2"]
+    assert run_reader("read", pickled) == "1"
+    assert run_reader("refuse", pickled, reference=f"{name}@2", expected_status=69) == "2\nrefused"
 
 
 def test_pickles_of_earlier_releases_read_their_version_or_are_refused(cluster, tmp_path):

@@ -355,6 +355,12 @@ def test_failure_of_a_program_ends_the_script_whose_agent_it_uses(cluster, label
     assert (result.returncode, result.stdout) == (KILLED, ""), result.stderr
 
 
+def test_failure_of_a_dask_worker_ends_the_script_whose_agent_it_uses(cluster, label, start_script):
+    body = "import pinch; pinch.open(LABEL, **LIMITED); print(call_in('--no-nanny', read_file, {}))"
+    process = start_script(cluster, label, body)
+    assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == "" and process.returncode == KILLED
+
+
 @pytest.mark.parametrize("prefix", [[], ["setarch", "-R"]])
 def test_failure_of_a_separate_script_does_not_end_its_parent(cluster, label, tmp_path, prefix):
     """The two share a pipe, as a worker does. Without address randomization, they look like a fork too."""

@@ -7,7 +7,13 @@ import os
 import signal
 import sys
 
-from pinch.common.errors import AdmissionError, AuthorizationError, PinchError, UnavailableError
+from pinch.common.errors import (
+    AdmissionError,
+    AuthorizationError,
+    PinchError,
+    ReadRefusedError,
+    UnavailableError,
+)
 from pinch.common.system.notices import print_notice
 
 # An analysis may depend on their output. For `verify` and `cluster status`, unavailability is a result.
@@ -24,7 +30,10 @@ def buffer_standard_output() -> None:
 def fail_enclosing_run(error: PinchError) -> None:
     if type(error) is AuthorizationError:  # Revoked or expired. A token's scope gives ForbiddenError instead.
         error = UnavailableError(f"a nested command could not read its data: {error}")
-    if isinstance(error, UnavailableError | AdmissionError) and "PINCH_AGENT" in os.environ:
+    if (
+        isinstance(error, UnavailableError | AdmissionError | ReadRefusedError)
+        and "PINCH_AGENT" in os.environ
+    ):
         from pinch.worker.client.failures import report_to_launcher
 
         report_to_launcher(error)

@@ -21,6 +21,10 @@ class NotFoundError(UsageError):
     """The dataset, version or path does not exist."""
 
 
+class ReadRefusedError(UsageError):
+    """The run may not read this version, or not from this process. That fails the run, like a failed open."""
+
+
 class AuthorizationError(PinchError):
     """The token is invalid or does not grant the operation."""
 

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
+from pinch.worker.client.failures import check_run_at_close
 from pinch.worker.client.linked_files import LinkDetector
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.client.xarray_pickles import register_manager_reducer
@@ -208,6 +209,7 @@ class LazyFile(io.BufferedIOBase):
             if self._read_functions is not None:
                 self._read_functions = None
                 del self.read, self.readinto  # They form reference cycles.
+            check_run_at_close(self._reader)
 
     def _bind_read_functions(self) -> tuple[FunctionType, FunctionType]:
         read = FunctionType(type(self).read.__code__, globals(), argdefs=(-1, None))

@@ -179,6 +179,7 @@ class VersionReader:
     """One pinned version. Reads are complete or raise; they are short only at the end of a file."""
 
     abandon_path_log: Callable[[], None] = staticmethod(lambda: None)  # Only a study's task has a log.
+    log_url: Callable[[bytes], None] = staticmethod(lambda path: None)
 
     def __init__(
         self,
@@ -201,7 +202,7 @@ class VersionReader:
             self.manifest = manifest = LoggedManifest(
                 self.version, get_page, self._report_error, opened.path_log, self._report_unlogged_reads
             )
-            self.abandon_path_log = manifest.abandon_log
+            self.abandon_path_log, self.log_url = manifest.abandon_log, manifest.log_url
 
     def _report_unlogged_reads(self) -> None:
         request = OpenVersion(self.label, has_unlogged_reads=True)

@@ -65,6 +65,12 @@ def find_agent_owner_pid() -> int | None:
     return int(text) if is_valid else None
 
 
+def is_started_by_script() -> bool:
+    """Whether this process is part of a program that uses the agent of a script, and not of a service."""
+    text = os.environ.get(MAIN_PID_VARIABLE, "")
+    return text.isdigit() and int(text) != find_main_pid()
+
+
 def report_script(exit_status: int | None, error: PinchError | None = None) -> bool:
     """Have the script's agent print the summary and record the run. Return whether it has."""
     if (address := os.environ.get(AGENT_ADDRESS_VARIABLE, "")).startswith(SCRIPT_ADDRESS_PREFIX):

@@ -7,16 +7,25 @@ import struct
 from typing import NamedTuple
 
 TCP_ESTABLISHED = 1
-TCP_INFO = struct.Struct("B119xQQ")  # tcpi_state, tcpi_bytes_acked and tcpi_bytes_received.
+# tcpi_state, last_data_sent, last_ack_recv, bytes_acked, bytes_received and notsent_bytes.
+TCP_INFO = struct.Struct("B43xI8xI60xQQ8xI")
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, ALL_BITS = 4, 20, 1, 0xFFFFFFFF
 DIAG_REQUEST = struct.Struct("=IHH8xBB2xI2s2s16s16s4xII")  # nlmsghdr and inet_diag_req_v2.
-DIAG_REPLY = struct.Struct("=4xH74xII")  # nlmsg_type, idiag_uid and idiag_inode.
+DIAG_REPLY = struct.Struct("=4xH66xI4xII")  # nlmsg_type, idiag_rqueue, idiag_uid and idiag_inode.
 
 
 class ConnectionState(NamedTuple):
     is_open: bool
     acknowledged_bytes: int
     received_bytes: int  # A FIN counts as 1, and an RST as 0.
+    unsent_bytes: int
+    idle_seconds: float  # From the last data that was sent to the client's last packet, such as its FIN.
+    silent_seconds: float  # Since that packet.
+
+
+class ClientSocket(NamedTuple):
+    uid: int
+    unread_bytes: int
 
 
 def get_connection_state(transport: asyncio.Transport | None) -> ConnectionState:
@@ -24,9 +33,10 @@ def get_connection_state(transport: asyncio.Transport | None) -> ConnectionState
     with contextlib.suppress(OSError, ValueError):  # The socket is closed.
         if connection := transport and transport.get_extra_info("socket"):
             data = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, TCP_INFO.size)
-            state, acknowledged_bytes, received_bytes = TCP_INFO.unpack(data)
-            return ConnectionState(state == TCP_ESTABLISHED, acknowledged_bytes, received_bytes)
-    return ConnectionState(False, 0, 0)
+            state, sent_milliseconds, packet_milliseconds, *counts = TCP_INFO.unpack(data)
+            seconds = (sent_milliseconds - packet_milliseconds) / 1000, packet_milliseconds / 1000
+            return ConnectionState._make((state == TCP_ESTABLISHED, *counts, *seconds))
+    return ConnectionState(False, 0, 0, 0, 0, 0)
 
 
 def reset_connection(transport: asyncio.Transport | None) -> None:
@@ -37,15 +47,16 @@ def reset_connection(transport: asyncio.Transport | None) -> None:
         transport.abort()
 
 
-def find_client_uid(transport: asyncio.Transport | None) -> int | None:
-    """Return the owner of a local IPv4 client's socket, or None if it is closed or sock_diag(7) is absent."""
+def find_client_socket(transport: asyncio.Transport | None) -> ClientSocket | None:
+    """Return None if it is closed or on another machine, or if sock_diag(7) is absent."""
     if not transport or not (client := transport.get_extra_info("peername")):
         return None
     server = transport.get_extra_info("sockname")
+    family = socket.AF_INET6 if ":" in client[0] else socket.AF_INET
     request = DIAG_REQUEST.pack(
-        *(DIAG_REQUEST.size, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, socket.AF_INET, socket.SOL_TCP, ALL_BITS),
-        *(port.to_bytes(2) for _, port in (client, server)),
-        *(socket.inet_aton(host) for host, _ in (client, server)),
+        *(DIAG_REQUEST.size, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, family, socket.SOL_TCP, ALL_BITS),
+        *(address[1].to_bytes(2) for address in (client, server)),
+        *(socket.inet_pton(family, address[0].partition("%")[0]) for address in (client, server)),
         *(ALL_BITS, ALL_BITS),
     )
     with (
@@ -53,6 +64,11 @@ def find_client_uid(transport: asyncio.Transport | None) -> int | None:
         socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink,
     ):
         netlink.send(request)
-        reply_type, uid, inode = DIAG_REPLY.unpack_from(netlink.recv(1024, socket.MSG_DONTWAIT))
-        return uid if reply_type == SOCK_DIAG_BY_FAMILY and inode else None
+        reply_type, unread_bytes, uid, inode = DIAG_REPLY.unpack_from(netlink.recv(1024, socket.MSG_DONTWAIT))
+        return ClientSocket(uid, unread_bytes) if reply_type == SOCK_DIAG_BY_FAMILY and inode else None
     return None
+
+
+def find_client_uid(transport: asyncio.Transport | None) -> int | None:
+    client = find_client_socket(transport)
+    return client.uid if client else None

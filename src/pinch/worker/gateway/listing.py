@@ -44,6 +44,12 @@ def iterate_children(manifest: Manifest, directory: File, start: bytes = b"") ->
     yield from reversed(pending_items)
 
 
+def find_marker(manifest: Manifest, key: bytes) -> File | None:
+    """Return the empty directory that `key` names with a final slash. S3 has an empty object there."""
+    directory = find_target(manifest, key) if key.endswith(b"/") else None
+    return directory if directory and not next(iterate_children(manifest, directory), None) else None
+
+
 def iterate_keys(manifest: Manifest, prefix: bytes, after: bytes, is_recursive: bool) -> Iterator[Item]:
     """Yield the keys that start with `prefix` and follow `after`. With `is_recursive`, only those of files.
 
@@ -75,7 +81,12 @@ def iterate_keys(manifest: Manifest, prefix: bytes, after: bytes, is_recursive: 
 def list_page(
     manifest: Manifest, prefix: bytes, delimiter: bytes, after: bytes, max_count: int
 ) -> list[tuple[bytes, File | None]]:
-    """Return up to `max_count` keys with their files, and common prefixes with None."""
+    """Return up to `max_count` keys with their files, and common prefixes with None.
+
+    Only the listing of an empty directory itself has its marker: s3fs's `find` would count it as a file.
+    """
+    if prefix > after and (directory := find_marker(manifest, prefix)):
+        return [(prefix, directory)]
     page: list[tuple[bytes, File | None]] = []
     for key, file in iterate_keys(manifest, prefix, after, is_recursive=delimiter != b"/"):
         index = key.find(delimiter, len(prefix)) if delimiter else -1

@@ -32,9 +32,9 @@ from pinch.worker.gateway.conditions import (
 )
 from pinch.worker.gateway.connections import reset_connection
 from pinch.worker.gateway.endpoint import REGION, Endpoint
-from pinch.worker.gateway.exchange import PIECE_BYTES, Exchange, FileResponse
+from pinch.worker.gateway.exchange import MIN_PIECE_BYTES, PIECE_BYTES, Exchange, FileResponse
 from pinch.worker.gateway.index import AmbiguousLinkError, create_index, is_link_decoder
-from pinch.worker.gateway.listing import find_target
+from pinch.worker.gateway.listing import find_marker, find_target
 from pinch.worker.gateway.s3 import RequestError
 
 THREAD_COUNT = 64  # Each waits for one miss.
@@ -47,6 +47,14 @@ METHODS = ("GET", "HEAD", "OPTIONS")
 
 class Server(web.Server):
     on_connection_lost: Callable[[web.RequestHandler], None]
+
+    def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
+        """A response waits as soon as its client's buffer is full, so little else is held for it."""
+        transport.get_extra_info("socket").setsockopt(
+            socket.SOL_TCP, socket.TCP_NOTSENT_LOWAT, MIN_PIECE_BYTES
+        )
+        transport.set_write_buffer_limits(high=1, low=0)
+        super().connection_made(handler, transport)
 
     def connection_lost(self, handler: web.RequestHandler, exc: BaseException | None = None) -> None:
         self.on_connection_lost(handler)
@@ -178,6 +186,17 @@ class Gateway:
             s3.check_parameters(query, is_listing=not path)
             if not path:
                 return await self._send_bucket(exchange, query)
+            if path.startswith("/"):
+                message = (
+                    f"the gateway has refused the key {path!r}, since s3fs would list its directory under "
+                    "other keys: remove the second slash after the bucket's name"
+                )
+                self._record_failure(UnavailableError(message))
+                raise RequestError(HTTPStatus.FORBIDDEN, "AccessDenied", message)
+            if marker := await exchange.query_manifest(
+                partial(find_marker, self._reader.manifest, encode_key(path))
+            ):
+                return await self._send_file(exchange, marker, has_ranges=False)
         file = await exchange.query_manifest(partial(self._find_target, encode_key(path)))
         if file is None or (file.is_directory and not is_http):
             raise RequestError(HTTPStatus.NOT_FOUND, "NoSuchKey", f"{endpoint.label} has no file {path!r}")

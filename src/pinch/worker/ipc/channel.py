@@ -18,12 +18,14 @@ from pinch.worker.ipc.messages import (
     MAX_MESSAGE_BYTES,
     PROTOCOL_VERSION,
     RELEASE_MISMATCH_MESSAGE,
+    Done,
     Failure,
     Finish,
     Finished,
     Greeting,
     Reply,
     Report,
+    ReportFailure,
     Request,
     decode_reply,
     encode_packet,
@@ -170,6 +172,17 @@ def check_reply(reply: Reply, reply_type: type[ExpectedReply]) -> ExpectedReply:
         raise reply.create_error()
     assert isinstance(reply, reply_type)
     return reply
+
+
+def report_failure(address: str, error: PinchError) -> bool:
+    """Fail the run of that agent. Return False if it has ended, or is out of reach."""
+    try:
+        channel = Channel(address)
+        channel.close_descriptors()
+        channel.call(ReportFailure(Failure.from_error(error)), Done)
+    except PinchError:
+        return False
+    return True
 
 
 def finish_agent(address: str, exit_status: int) -> Report:

@@ -9,7 +9,13 @@ from typing import NamedTuple
 import msgspec
 
 from pinch.common.config import ClientConfig
-from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
+from pinch.common.errors import (
+    AuthorizationError,
+    NotFoundError,
+    PinchError,
+    ReadRefusedError,
+    UnavailableError,
+)
 from pinch.model.names import parse_reference
 from pinch.worker.ipc.channel import AgentLostError, Channel
 from pinch.worker.ipc.credentials import is_same_user
@@ -149,8 +155,8 @@ def pin_reference(reference: str, config: ClientConfig) -> str:
     return find_enclosing_run().pin_reference(reference, config).reference
 
 
-def create_version_error(pinned_label: str, reference: str) -> UsageError:
-    return UsageError(
+def create_version_error(pinned_label: str, reference: str) -> ReadRefusedError:
+    return ReadRefusedError(
         f"this run has pinned {pinned_label}, so it cannot open {reference}: a run opens one version of each "
         "dataset. Restart a notebook's kernel or the command of a standing worker, such as `dask worker`, "
         "or start a separate run with "

@@ -4,11 +4,13 @@ A dependency is a kind, the dataset's name and a path, as in b"Lraw/sub-07/sessi
 """
 
 import os
+import re
 from collections.abc import Callable, Iterable
 
 from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import MAX_PATH_BYTES, File, Manifest, Page
+from pinch.model.names import normalize_path
 from pinch.model.protocol import Version
 
 LOOKUP, LISTING, SUBTREE = b"L", b"D", b"S"  # The path itself, its children, or it and all below it.
@@ -18,6 +20,11 @@ MAX_DEPENDENCY_COUNT = 16384  # In one process's memory.
 
 def create_dependency(kind: bytes, dataset_name: str, path: bytes) -> bytes:
     return b"%b%b/%b" % (kind, dataset_name.encode(), path) if path else kind + dataset_name.encode()
+
+
+def get_url_root(path: bytes) -> bytes:
+    """Return `path` up to its first name that has a wildcard, a variable or a quote."""
+    return normalize_path(re.sub(rb"[^/]*[*?\[{$`'\"\\%].*", b"", path, flags=re.DOTALL))
 
 
 def widen_dependency(dependency: bytes, max_depth: int) -> bytes:
@@ -59,6 +66,10 @@ class LoggedManifest(Manifest):
         self._log_path_use(LISTING, directory)
         return super().get_child_ordinals(directory)
 
+    def log_url(self, path: bytes) -> None:
+        """A URL is text, which a process outside the run may open."""
+        self._log_path_use(SUBTREE, get_url_root(path))
+
     def abandon_log(self) -> None:
         """Record on the run that it may depend on paths that the log lacks."""
         if not self._is_abandoned:
@@ -75,6 +86,10 @@ class LoggedManifest(Manifest):
             logged, self._logged = self._logged, set()
             self._max_depth = get_parent_depth([dependency, *logged])
         self._logged.add(dependency)
+
+
+def log_url(log_path: bytes, dataset_name: str, path: bytes) -> bool:
+    return _append_record(log_path, create_dependency(SUBTREE, dataset_name, get_url_root(path)) + TERMINATOR)
 
 
 def _append_record(log_path: bytes, record: bytes) -> bool:

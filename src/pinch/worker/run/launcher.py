@@ -27,8 +27,10 @@ from pinch.worker.ipc.messages import (
     Report,
 )
 from pinch.worker.ipc.mount_root import is_version_path, resolve_path
+from pinch.worker.ipc.path_log import log_url
 from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, format_pins
 from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.ipc.supervisors import TASK_VARIABLE
 from pinch.worker.mount.mountpoint import list_mounts
 from pinch.worker.outputs.results import ResultsDirectory, decode_report_path
 from pinch.worker.outputs.state import format_adopt_command
@@ -146,6 +148,12 @@ class Launcher:
             values |= {"http": gateway.endpoint.http_url, "s3": gateway.endpoint.s3_url}
         return self._plan.template.expand_placeholders(values)
 
+    def _log_urls(self, log_path: bytes) -> None:
+        """The task may pass {url} to a process outside the run, whose reads no one logs."""
+        paths = map(os.fsencode, self._plan.template.list_paths_after("url"))
+        if not all(log_url(log_path, self._versions[0].dataset_name, path) for path in paths):
+            self._notifier.send_request(OpenVersion(self._versions[0].label, has_unlogged_reads=True))
+
     def _create_job(self, search_paths: dict[str, str]) -> Job:
         labels, directories = [version.label for version in self._versions], self._mounts.directories
         environment = create_environment(get_original_environment() | search_paths, self._values) | {
@@ -154,6 +162,9 @@ class Launcher:
             VERSION_VARIABLE: labels[0],
             PINS_VARIABLE: format_pins(self._settings.enclosing_run.pins, self._plan.references, labels),
         }
+        if self._settings.path_log:
+            environment[TASK_VARIABLE] = "1"
+            self._log_urls(self._settings.path_log)
         if gateway := self._gateway:
             environment = gateway.endpoint.create_environment(environment, gateway.has_s3)
         return Job(

@@ -27,6 +27,7 @@ INLINE_OPTIONS = {
     ),
 }
 SPECIAL_CHARACTER = r"[^\w@%+=:,./-]"  # A shell or a string literal may give it a meaning.
+PATH_END = r"""[\s;|&<>)]|['"](?=[\s;|&<>),]|$)"""  # Any other quote may continue the path.
 HERE_DOCUMENT = r"<<-?\s*['\"]?(\w+)['\"]?[^\n]*\n(.*?)\n\s*\1\b"
 
 
@@ -35,6 +36,16 @@ class CommandTemplate(NamedTuple):
 
     def list_placeholders(self) -> list[str]:
         return [name for pieces in self.words for name in pieces[1::2]]
+
+    def list_paths_after(self, name: str) -> list[str]:
+        """Return the text after each {name}: the rest of a plain argument, or of a word in a program."""
+        paths = []
+        for pieces in self.words:
+            for index in (index for index in range(1, len(pieces), 2) if pieces[index] == name):
+                is_plain_argument = len(pieces) == 3 and not re.search(SPECIAL_CHARACTER, pieces[0])
+                text = pieces[index + 1]
+                paths.append(text if is_plain_argument else re.split(PATH_END, text)[0])
+        return paths
 
     def expand_placeholders(self, values: dict[str, str]) -> list[str]:
         """Raise UsageError for a value with a SPECIAL_CHARACTER that is not part of a plain argument."""
