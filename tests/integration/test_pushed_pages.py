@@ -109,6 +109,6 @@ def test_pushed_pages_neither_pass_nor_use_up_the_limit(run_variant):
     """The trace names more than the limit. Nothing is pushed in the last 32 MiB below a limit."""
     run_variant("first")
     outcome, present_count = run_variant("stop", 320 * BLOCK_BYTES + (32 << 20))
-    assert present_count > 5
+    assert present_count > 20
     assert outcome.report["distinct_bytes_read"] < 400 * BLOCK_BYTES
     assert "--max-fetch" in run_variant("same", 690 * BLOCK_BYTES, 69)[0].stderr

@@ -1,7 +1,9 @@
 """Files that are scanned in small reads use the page cache. It and the pushed pages stay in the budget."""
 
+import os
 import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 import pytest
@@ -188,3 +190,61 @@ def test_short_mapped_files_are_stored_when_they_are_opened(cluster, tmp_path, v
     checksum, fault_count = outcome.stdout.split()
     assert checksum == subprocess.check_output(command, text=True).split()[0]
     assert variant != "plain" or int(fault_count) < 150  # Without the store, each file has at least one.
+
+
+def test_untouched_ends_of_scans_do_not_use_up_the_limit(cluster, tmp_path):
+    code = """
+        import sys
+        for index in range(150):
+            with open(f"{sys.argv[1]}/{index}.csv", "rb", buffering=0) as file:
+                for _ in range(168):
+                    file.read(8192)
+    """
+    label = cluster.publish_files({f"{index}.csv": bytes(3 * MIB) for index in range(150)}).label
+    options = ["--max-fetch", 150 * 168 * 8192 + MIB, "--stall-timeout", "1"]
+    Analysis(cluster, label, code, tmp_path, options, ["{data}"]).finish()
+
+
+@pytest.mark.parametrize("variant", ["renamed", "advised", "changed", "writable"])
+def test_pages_of_a_read_file_do_not_stay(cluster, tmp_path, variant):
+    code = """
+        import mmap, os, sys
+        from tests.support.page_cache import count_cached_bytes
+        from tests.support.waiting import wait_until
+        root, variant = sys.argv[1:]
+        os.chdir(root)
+        def wait_for_drop(descriptor):
+            wait_until(lambda: count_cached_bytes(os.getpid(), descriptor) < 2 << 20, timeout_seconds=20)
+        if variant == "renamed":
+            os.rename("long", "moved")
+            for name in sorted(os.listdir("moved")):
+                descriptor = os.open(f"moved/{name}", os.O_RDONLY)
+                while os.read(descriptor, 8192):
+                    pass
+                wait_for_drop(descriptor)
+        elif variant == "writable":
+            os.read(descriptor := os.open("long/00.gz", os.O_RDWR), 6 << 20)
+            wait_for_drop(descriptor)
+        else:
+            with open("long/00.gz", "rb") as file:
+                if variant == "changed":
+                    os.utime("long/00.gz")
+                    mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)[:]
+                for offset in range(0, 6 << 20 if variant == "advised" else 0, 1 << 17):
+                    os.posix_fadvise(file.fileno(), offset, 1 << 17, os.POSIX_FADV_WILLNEED)
+            def is_dropped():
+                with open("long/00.gz", "rb") as file:
+                    return count_cached_bytes(os.getpid(), file.fileno()) < 2 << 20
+            wait_until(is_dropped, timeout_seconds=20)
+    """
+    label = cluster.publish_files(dict(list(FILES.items())[:3])).label
+    options = [
+        "--cache-budget",
+        BUDGET_BYTES,
+        "--max-fetch",
+        "100%",
+        "--output-directory",
+        tmp_path / "output",
+    ]
+    variables = {"PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[2]), *sys.path])}
+    Analysis(cluster, label, code, tmp_path, options, ["{data}", variant], (), variables).finish()

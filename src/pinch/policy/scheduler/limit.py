@@ -11,11 +11,27 @@ from pinch.policy.scheduler.masks import ALL_BLOCKS, CHUNK_SHIFT
 
 MASK_SHIFT = 10
 BIT_INDEX_MASK = (1 << MASK_SHIFT) - 1
+HEAD_SHIFT = 4
+HEAD_BLOCKS, FILES_PER_MASK_SHIFT = 1 << HEAD_SHIFT, MASK_SHIFT - HEAD_SHIFT
+MAX_UNCONFIRMED_DIVISOR = 4  # Of the limit.
+MAX_WINDOW_COUNT = 1024
 # A limit is sized for data, and the manifest of a small version can be larger than its data.
 EXEMPT_PAGE_BYTES = BLOCK_BYTES
 UNLIMITED_BYTES = 1 << 56
-SET_ENTRY_BYTES = 90
+SET_ENTRY_BYTES = 150
 VERSION_SHIFT = BLOCK_INDEX_BITS + ORDINAL_BITS
+
+
+def locate_key(key: int) -> tuple[int, int, int]:
+    """Return the key's mask index and bit, and the first later key that is not in the adjacent bits.
+
+    Adjacent files share one mask, with a negative index, for their first blocks. Most files have no more.
+    """
+    if key & BLOCK_INDEX_MASK >= HEAD_BLOCKS:
+        return key >> MASK_SHIFT, key & BIT_INDEX_MASK, (key | BIT_INDEX_MASK) + 1
+    file_id = key >> BLOCK_INDEX_BITS
+    bit_index = (file_id << HEAD_SHIFT | key & HEAD_BLOCKS - 1) & BIT_INDEX_MASK
+    return ~(file_id >> FILES_PER_MASK_SHIFT), bit_index, (key | HEAD_BLOCKS - 1) + 1
 
 
 class BlockSet:
@@ -36,17 +52,22 @@ class BlockSet:
         return SET_ENTRY_BYTES * (len(self._masks) + len(self._page_ids))
 
     def __contains__(self, key: int) -> bool:
-        return bool(self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & 1)
+        index, bit_index, _ = locate_key(key)
+        return bool(self._masks.get(index, 0) >> bit_index & 1)
 
     def get_chunk_mask(self, chunk_id: int) -> int:
         key = chunk_id << CHUNK_SHIFT
-        return self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & ALL_BLOCKS
+        mask = self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & ALL_BLOCKS
+        if key & BLOCK_INDEX_MASK:
+            return mask
+        index, bit_index, _ = locate_key(key)
+        return mask | self._masks.get(index, 0) >> bit_index & (1 << HEAD_BLOCKS) - 1
 
     def count_new_bytes(self, keys: range, file_size: int) -> int:
         return self._visit_blocks(keys, file_size, is_added=False)
 
     def add_blocks(self, keys: range, file_size: int) -> None:
-        mask = (1 << len(keys)) - 1 << (keys.start & BIT_INDEX_MASK)
+        mask = (1 << len(keys)) - 1 << (keys.start & BIT_INDEX_MASK)  # It never matches a file's head.
         if self._masks.get(keys.start >> MASK_SHIFT, 0) & mask != mask:
             self.size += self._visit_blocks(keys, file_size, is_added=True)
 
@@ -68,11 +89,11 @@ class BlockSet:
         """Return the bytes of the blocks that were not in the set."""
         start, new_bytes = keys.start, 0
         while start < keys.stop:
-            index, end = start >> MASK_SHIFT, (start | BIT_INDEX_MASK) + 1
+            index, bit_index, end = locate_key(start)
             stop, mask = end if end < keys.stop else keys.stop, self._masks.get(index, 0)
-            if new_bits := (1 << stop - start) - 1 << (start & BIT_INDEX_MASK) & ~mask:
+            if new_bits := (1 << stop - start) - 1 << bit_index & ~mask:
                 # Only the last block of a file is short.
-                end_index = (index << MASK_SHIFT & BLOCK_INDEX_MASK) + new_bits.bit_length()
+                end_index = (start & BLOCK_INDEX_MASK) - bit_index + new_bits.bit_length()
                 new_bytes += new_bits.bit_count() * BLOCK_BYTES - max(end_index * BLOCK_BYTES - file_size, 0)
                 if is_added:
                     self._masks[index] = mask | new_bits
@@ -96,7 +117,11 @@ class BlockSet:
 
 
 class FetchLimit:
-    """The limit for one version. Reads stall beyond it, and prefetch of further blocks stops at it."""
+    """The limit for one version. Reads stall beyond it, and prefetch of further blocks stops at it.
+
+    Hits in the page cache are invisible, so `read_blocks` has whole windows of readahead. The blocks there
+    that may be untouched are *unconfirmed*, and do not make a read stall (journal/untouched-readahead.md).
+    """
 
     def __init__(self, max_bytes: int, earlier_bytes: int = 0) -> None:
         """`earlier_bytes` have been read through the agents that this one replaces."""
@@ -105,10 +130,30 @@ class FetchLimit:
         self.fetched_blocks = BlockSet()
         self.read_blocks.size = self.fetched_blocks.size = earlier_bytes
         self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
+        self._unconfirmed_bytes = 0
+        self._windows: dict[int, int] = {}  # The unconfirmed bytes of recent windows, by their last key.
 
     @property
     def distinct_bytes(self) -> int:
-        return max(self.read_blocks.size, self.blocked_bytes)
+        return max(self.read_blocks.size - self._unconfirmed_bytes, self.blocked_bytes)
+
+    @property
+    def allows_readahead(self) -> bool:
+        """Unconfirmed blocks may have been read, so their bound is that of a run's excess over the limit."""
+        return self._unconfirmed_bytes * MAX_UNCONFIRMED_DIVISOR < self.max_bytes
+
+    def add_window(self, keys: range, file_size: int, is_pushed: bool) -> None:
+        """Count the readahead for a miss in its first block, or a predicted range with padded ends."""
+        old_size = self.read_blocks.size
+        self.read_blocks.add_blocks(keys, file_size)
+        # A reader that continues a window has read it. The two may share a block.
+        self._unconfirmed_bytes -= self._windows.pop(keys.start - 1, 0) + self._windows.pop(keys.start, 0)
+        max_count = min(len(keys) - 1, 2) if is_pushed else len(keys) - 1
+        if byte_count := min(self.read_blocks.size - old_size, max_count * BLOCK_BYTES):
+            self._unconfirmed_bytes += byte_count
+            if len(self._windows) >= MAX_WINDOW_COUNT:
+                self._windows = dict(list(self._windows.items())[MAX_WINDOW_COUNT // 2 :])
+            self._windows[keys[-1]] = self._windows.get(keys[-1], 0) + byte_count
 
     @property
     def is_exceeded(self) -> bool:
@@ -117,9 +162,12 @@ class FetchLimit:
 
     def admit_read(self, new_bytes: int, is_required: bool = True) -> bool:
         """Return whether a read may add `new_bytes` to the distinct bytes. If not, a required one stalls."""
-        if new_bytes and self.read_blocks.size + new_bytes > self.max_bytes:
+        total_bytes = self.read_blocks.size + new_bytes
+        if is_required and self.fetched_blocks.size < 2 * self.max_bytes:  # That bounds the fetches too.
+            total_bytes -= self._unconfirmed_bytes
+        if new_bytes and total_bytes > self.max_bytes:
             if is_required:
-                self.blocked_bytes = self.read_blocks.size + new_bytes
+                self.blocked_bytes = total_bytes
             return False
         return True
 

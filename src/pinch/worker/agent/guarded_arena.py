@@ -24,6 +24,7 @@ class GuardedArena(ArenaWriter):
         if limits:
             self.fetch_counters[0] = limits[0].read_blocks.size
             self.fetch_counters[1] = min(limits[0].max_bytes, UNLIMITED_BYTES)
+            self.exact_read_flag[0] = not all(limit.allows_readahead for limit in limits)
         indexes = tuple([index for index, limit in enumerate(limits) if limit.is_exceeded])
         if indexes != self._exceeded_indexes:
             self._limits, self._exceeded_indexes = limits, indexes

@@ -17,7 +17,7 @@ from pinch.worker.agent.server import Reader
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.stall_meter import Stall, classify_miss
 from pinch.worker.agent.timeline import TimelineRecorder
-from pinch.worker.ipc.access_log import INFERRED_FLAG, Record
+from pinch.worker.ipc.access_log import INFERRED_FLAG, WINDOW_FLAG, Record
 from pinch.worker.ipc.messages import Demand, Done, Failure
 
 # A reader that is paused after its reply must not hold slots that others need.
@@ -202,7 +202,9 @@ class ReadTracker:
         """Send the demand of `miss`, if there is one, before any prediction code runs."""
         keys, record = get_block_keys(file_id, offset, length), self._services.record
         session = self._sessions[file_id >> ORDINAL_BITS]
-        is_inferred, stream = stream >= INFERRED_FLAG, stream & ~INFERRED_FLAG
+        is_inferred = stream >= INFERRED_FLAG
+        is_window = stream >= WINDOW_FLAG or (miss is not None and miss.demand.is_readahead)
+        stream &= WINDOW_FLAG - 1
         if keys == self._last_keys and miss is None:
             with record.prediction_guard:
                 session.predictors.observe_same_blocks(offset, length, stream)
@@ -212,7 +214,10 @@ class ReadTracker:
         self.timeline.add_access(wall_time, file, offset, keys, miss is not None)
         if miss is not None and miss.stall.cause != "limit":
             miss.stall.cause = classify_miss(self._services.scheduler, keys)
-        session.limit.read_blocks.add_blocks(keys, file.entry.size)
+        if is_window:
+            session.limit.add_window(keys, file.entry.size, is_inferred)
+        else:
+            session.limit.read_blocks.add_blocks(keys, file.entry.size)
         blocks = self._services.scheduler.record_read(stream, keys)
         if miss is not None:
             self._send_demand(miss, keys)

@@ -9,6 +9,7 @@ HEADER_BYTES = 128  # The two counters are on different cache lines.
 CAPACITY = (LOG_BYTES - HEADER_BYTES) // RECORD.size
 WRITTEN, CONSUMED = 0, 8
 INFERRED_FLAG = 1 << 31  # In a stream, which is a thread ID. See Access.is_inferred.
+WINDOW_FLAG = 1 << 30  # Likewise. The read is readahead, of which the process may touch only the start.
 WAIT_STEP_SECONDS, MAX_WAIT_STEP_COUNT = 0.0001, 30
 
 Record = tuple[float, int, int, int, int]

@@ -49,7 +49,7 @@ def create_seal(key: int, digest: bytes) -> bytes:
 def list_column_offsets(slot_count: int) -> list[int]:
     """Return where each column of `Table` starts, and last the table's size."""
     row_count = slot_count + 1  # Every block may be of another chunk. Unused rows take no memory.
-    sizes = [2 * WORD_BYTES, 2 * WORD_BYTES, WORD_BYTES]
+    sizes = [3 * WORD_BYTES, 2 * WORD_BYTES, WORD_BYTES]
     sizes += [WORD_BYTES * (slot_count + 1), WORD_BYTES * slot_count, DIGEST_BYTES * slot_count]
     sizes += [WORD_BYTES * row_count, 4 * slot_count, 4 * row_count, 4 * (2 * slot_count + 1)]
     return [0, *itertools.accumulate([*sizes, 4 * BLOCKS_PER_CHUNK * row_count])]
@@ -64,7 +64,8 @@ class Table:
         offsets = list_column_offsets(self.slot_count)
         columns = [memoryview(self._table)[start:stop] for start, stop in itertools.pairwise(offsets)]
         # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
-        self.fetch_counters = columns[0].cast("q")
+        self.fetch_counters = columns[0].cast("q")[:2]
+        self.exact_read_flag = columns[0].cast("q")[2:]  # Set once a limit allows no further readahead.
         self.failure_flag = columns[1].cast("q")[:1]
         self.guard_flag = columns[1].cast("q")[1:]  # Set while reads of the disk tier must be demands.
         self._verification_flag = columns[2].cast("q")

@@ -19,7 +19,7 @@ NO_STREAM = 0
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
 # Increase it with any change to these messages, launch.py, the shared memory or the shared agent's requests.
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 RELEASE_MISMATCH_MESSAGE = (
     "the analysis and its agent are different releases of Pinch: upgrade the older of the `pinch` command "
     "and the `pinch` package in the analysis's environment, so that both have the same release"

@@ -20,7 +20,7 @@ from pinch.worker.mount.filesystem.files import FileTable
 from pinch.worker.mount.filesystem.page_budget import MIN_CAPACITY_BYTES
 from pinch.worker.mount.filesystem.push_window import MAX_BATCH_COUNT, FileRange, PushWindow
 from pinch.worker.mount.filesystem.readahead import Readahead
-from pinch.worker.mount.filesystem.speculation import is_near_limit, may_count_padding
+from pinch.worker.mount.filesystem.speculation import is_near_limit
 from pinch.worker.mount.fuse.kernel import OperationError
 
 # A push moves work to another CPU, but saves none. So it pauses while too many threads fault.
@@ -55,7 +55,6 @@ class Pushes:
         self._threads: dict[int, FaultingThread] = {}  # By ID.
         self._max_thread_count = count_usable_cpus() // CPUS_PER_THREAD
         self._resume_time = 0.0
-        self._padding_bytes = 0  # The first and the last block of a pushed range may never be touched.
         self.granted_bytes = 0  # What the budget leaves for this mount's pages.
         self._reserved_bytes = 0  # The part of that which is not for mappings.
         self._grant_request_time = 0.0
@@ -166,15 +165,12 @@ class Pushes:
     def _push_range(self, thread_id: int, window: PushWindow) -> bool:
         if not window.forecast or window.unmatched_count or is_near_limit(self._reader):
             return False
-        if not (window.forecast[0].is_continuation or may_count_padding(self._reader, self._padding_bytes)):
-            return False
         sizes = [other.window.batch_bytes for other in self._threads.values() if other.window is not window]
         max_bytes = self._readahead.budget.get_kept_bytes()
         share_bytes = max_bytes // (1 + len(sizes) - sizes.count(0))
         item = window.take_next_range(min(share_bytes, max_bytes - sum(sizes)), self._is_cached)
         if item is None:
             return False
-        self._padding_bytes += 0 if item.is_continuation else 2 * BLOCK_BYTES
         # The rest of a fault's last block is counted already, and a record would mark the fault as inferred.
         if not item.is_continuation or item.end > -(-item.start & -BLOCK_BYTES):
             file = self._files.get_attributes(item.node_id)

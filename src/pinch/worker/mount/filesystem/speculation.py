@@ -9,24 +9,23 @@ from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader, is_reading_ahead
+from pinch.worker.ipc.access_log import WINDOW_FLAG
 
 # The last bytes below --max-fetch are kept for blocks that a process has really touched.
 RESERVED_BYTES = 32 << 20
-PADDING_DIVISOR = 32  # Blocks that pushed ranges may count without a touch get this part of --max-fetch.
 
 
 def is_near_limit(reader: VersionReader) -> bool:
-    read_bytes, max_fetch_bytes = reader.client.arena.fetch_counters
-    return max_fetch_bytes < min(read_bytes + RESERVED_BYTES, reader.version.size)
-
-
-def may_count_padding(reader: VersionReader, padding_bytes: int) -> bool:
-    max_fetch_bytes = reader.client.arena.fetch_counters[1]
-    return max_fetch_bytes >= min(padding_bytes * PADDING_DIVISOR, reader.version.size)
+    arena = reader.client.arena
+    read_bytes, max_fetch_bytes = arena.fetch_counters
+    is_near = arena.exact_read_flag[0] > 0 or max_fetch_bytes < read_bytes + RESERVED_BYTES
+    return is_near and max_fetch_bytes < reader.version.size
 
 
 def read_ahead(reader: VersionReader, file: File, offset: int, length: int, thread_id: int) -> bytes:
     """Like `reader.read`, but raise ReadaheadDeclinedError instead of stalling or failing the run."""
+    if data := reader.read_if_cached(file, offset, length, thread_id | WINDOW_FLAG):
+        return data
     token = is_reading_ahead.set(True)
     try:
         return reader.read(file, offset, length, thread_id)
@@ -54,7 +53,7 @@ def record_window(
         first = block_start
         cached_end = first + reader.count_cached_bytes(file.ordinal, first, end - first)
     if cached_end > offset:
-        reader.record_read(file, first, cached_end - first, thread_id)
+        reader.record_read(file, first, cached_end - first, thread_id | WINDOW_FLAG)
         return first, cached_end
     # The fault has to wait anyway. It must not wait for another chunk too.
     chunk_start = offset - offset % CHUNK_BYTES
