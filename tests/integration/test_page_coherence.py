@@ -118,3 +118,17 @@ def test_direct_io_needs_a_kernel_that_pins_the_buffers(minor_version, has_direc
         device.send(kernel.IN_HEADER.pack(kernel.Opcode.INIT, 1, 0, 0) + arguments)
         flags = negotiate_flags(server.fileno(), allows_direct_io=True)
     assert bool(flags & kernel.FUSE_DIRECT_IO_ALLOW_MMAP) == has_direct_io
+
+
+def test_new_entry_is_not_older_than_an_earlier_write(cluster, label, tmp_path):
+    code = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        for index in range(60):
+            with open("table.csv", "w") as file:
+                file.write("1")
+            create = [lambda name: open(name, "w").close(), os.mkdir, lambda name: os.symlink("a", name)]
+            create[index % 3](name := f"{index}.done")
+            assert os.lstat(name).st_mtime_ns >= os.stat("table.csv").st_mtime_ns
+    """
+    Analysis(cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]).finish()

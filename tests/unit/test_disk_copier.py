@@ -8,7 +8,7 @@ import pytest
 
 from pinch.common.system import batch_io
 from pinch.model.digest import BLOCK_BYTES, hash_block
-from pinch.worker.agent import disk_copier
+from pinch.worker.agent import disk_copier, scratch_file
 from pinch.worker.agent.disk_copier import PREFETCH_THREAD_COUNT, DiskCopier
 from pinch.worker.agent.scratch_file import ScratchFile
 from pinch.worker.ipc.slot_memory import create_slot_memory
@@ -54,6 +54,31 @@ async def test_scattered_slots_share_a_job_and_a_failed_write_affects_only_its_s
     digests = await run_job(copier.read_slots, slots[::-1], disk_slots, SLOT_COUNT * BLOCK_BYTES, False)
     assert digests == expected_digests == [hash_block(memory.get_slot_view(slot)) for slot in slots[::-1]]
     assert await run_job(copier.read_slots, [0], [3], 3, True) == [hash_block(b"\2\2\2")]
+
+
+async def test_hung_writeback_stops_further_writes_to_the_page_cache(monkeypatch, tmp_path, memory):
+    monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", 1)
+    file = ScratchFile(tmp_path, 1 << 30, is_buffered=True)
+    monkeypatch.setattr(
+        scratch_file, "write_back_file", lambda *_, **__: threading.Event().wait(), raising=False
+    )
+    copier, written_count = DiskCopier(file, memory), 0
+    for start in range(0, 1000, 10):
+        written_count += len(
+            await run_job(copier.write_slots, list(range(10)), list(range(start, start + 10)))
+        )
+    assert 0 < written_count * BLOCK_BYTES < 32 << 20
+
+
+def test_buffered_write_never_extends_the_file(monkeypatch, tmp_path):
+    """XFS would reserve up to twice the file's size."""
+    file, sizes, write_views = ScratchFile(tmp_path, 1 << 30, is_buffered=True), [], os.pwritev
+    monkeypatch.setattr(
+        os, "pwritev", lambda *args: sizes.append(os.fstat(args[0]).st_size) or write_views(*args)
+    )
+    for index in (0, 3, 1):
+        assert file.write_views([memoryview(bytes(BLOCK_BYTES))], index * BLOCK_BYTES)
+    assert sizes == [BLOCK_BYTES, 4 * BLOCK_BYTES, 4 * BLOCK_BYTES]
 
 
 async def test_prefetches_that_share_a_job_get_their_own_digests(file, memory):

@@ -17,7 +17,7 @@ RWF_NOWAIT = 8
 TCP_NOTSENT_LOWAT = 25
 
 _MFD_CLOEXEC = 1
-_SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
+_SYNC_FILE_RANGE_WAIT_BEFORE, _SYNC_FILE_RANGE_WRITE, _SYNC_FILE_RANGE_WAIT_AFTER = 1, 2, 4
 _PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_CAPBSET_DROP = 1, 15, 24
 _PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 36, 38
 _CAP_SETGID, _CAP_SETUID = 6, 7
@@ -63,12 +63,14 @@ def read_cached(descriptor: int, buffers: Sequence[bytearray | memoryview], offs
         raise OSError(errno.EOPNOTSUPP, "this build of Python lacks preadv2") from None
 
 
-def write_back_range(descriptor: int, offset: int, length: int) -> None:
-    """Write the range's dirty pages, and wait for them. A `length` of 0 means up to EOF."""
+def write_back_file(descriptor: int, waits_for_end: bool) -> None:
+    """Wait for the file's pages that are being written, and then write its dirty pages."""
     import ctypes
 
-    arguments = ctypes.c_int64(offset), ctypes.c_int64(length), _SYNC_FILE_RANGE_WRITE_AND_WAIT
-    call_libc("sync_file_range", descriptor, *arguments)
+    flags = (
+        _SYNC_FILE_RANGE_WAIT_BEFORE | _SYNC_FILE_RANGE_WRITE | waits_for_end * _SYNC_FILE_RANGE_WAIT_AFTER
+    )
+    call_libc("sync_file_range", descriptor, ctypes.c_int64(0), ctypes.c_int64(0), flags)
 
 
 def set_parent_death_signal(signal_number: int) -> None:

@@ -22,6 +22,8 @@ DEMAND_THREAD_COUNT = 4
 PREFETCH_THREAD_COUNT = 2  # On a slow disk, a demand waits behind their extents.
 WRITE_THREAD_COUNT = 2
 MAX_BATCH_BLOCKS = 64  # Smaller extents share a job.
+# A buffered file is written back after this many blocks. The kernel cannot reclaim a page before that ends.
+WRITEBACK_BLOCKS = 128
 DISK_TIMEOUT_SECONDS = 10  # A disk that completes no operation for this long has hung.
 CHECK_COUNT = 10  # The timeout counts checks, so that a suspension of the whole job does not expire it.
 
@@ -126,6 +128,7 @@ class DiskCopier:
         self._demands = JobQueue(DEMAND_THREAD_COUNT, record_job)
         self._prefetches = JobQueue(PREFETCH_THREAD_COUNT, record_job)
         self._writes = JobQueue(WRITE_THREAD_COUNT, record_job)
+        self._dirty_count = 0  # The blocks that were written since the last writeback was queued.
         self._batch: list[Read] = []  # The prefetches of this iteration of the event loop.
         self._batch_block_count = 0
 
@@ -143,6 +146,10 @@ class DiskCopier:
         self._writes.add_job(
             Job(len(slots), lambda: results.extend(self._file.transfer_batch(operations, True)), end_write)
         )
+        self._dirty_count += len(slots)
+        if self._file.is_buffered and self._dirty_count >= WRITEBACK_BLOCKS:
+            self._dirty_count = 0  # If the disk falls behind, these jobs occupy the threads.
+            self._writes.add_job(Job(0, self._file.start_writeback, lambda has_ended: None))
 
     def bypass_page_cache(self) -> None:
         self._file.bypass_page_cache()

@@ -4,12 +4,13 @@ import contextlib
 import fcntl
 import io
 import os
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from pinch.common.system.linux import read_cached
+from pinch.common.system.linux import read_cached, write_back_file
 from pinch.common.system.threads import try_start_thread
 from pinch.model.digest import BLOCK_BYTES
 
@@ -63,6 +64,7 @@ class ScratchFile:
         free_bytes = get_free_bytes(self.descriptor)
         self.reserve_bytes = min(RESERVE_SHARE * free_bytes, max(free_bytes - max_bytes, MIN_RESERVE_BYTES))
         self._is_discarded = False
+        self._size_lock = threading.Lock()
         self._batch_io: BatchIO | None = None
         if not self.is_buffered:
             self.bypass_page_cache()
@@ -76,6 +78,11 @@ class ScratchFile:
         with contextlib.suppress(OSError):
             os.fdatasync(self.descriptor)
             os.posix_fadvise(self.descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def start_writeback(self) -> None:
+        """This first waits for the writeback that the last call has started."""
+        with contextlib.suppress(OSError):
+            write_back_file(self.descriptor, waits_for_end=False)
 
     def transfer_batch(self, operations: "list[Operation]", is_write: bool) -> list[bool]:
         """Return whether each of `operations` was read or written completely."""
@@ -140,11 +147,16 @@ class ScratchFile:
     def _may_write(self, end: int) -> bool:
         """Return whether the file may reach the offset `end`."""
         try:
-            is_growing = end > os.fstat(self.descriptor).st_size
-            return not (
-                self._is_discarded or (is_growing and get_free_bytes(self.descriptor) < self.reserve_bytes)
-            )
-        except OSError:
+            with self._size_lock:
+                is_growing = end > os.fstat(self.descriptor).st_size
+                if self._is_discarded or (
+                    is_growing and get_free_bytes(self.descriptor) < self.reserve_bytes
+                ):
+                    return False
+                if is_growing and self.is_buffered:  # For a write beyond EOF, XFS reserves as much again.
+                    os.ftruncate(self.descriptor, end)
+            return True
+        except (OSError, OverflowError):
             return False
 
     def _release_space(self, free_bytes: int) -> int | None:

@@ -50,6 +50,7 @@ class RunServer(FuseServer):
                 break
             time.sleep(RELEASE_POLL_SECONDS)
         was_mounted = self.is_mounted()
+        self._readahead.stop_opening()
         # A killed run's retry waits for the directory, and an adoption syncs it.
         self.close_output(syncs_output=self._has_launcher(), retains_files=False, finished_paths=set())
         if not was_mounted:  # The analysis may have found no files.

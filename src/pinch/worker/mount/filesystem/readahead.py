@@ -6,6 +6,7 @@ pages that it lacks. Unlike FUSE_NOTIFY_STORE, that never replaces a page and ne
 
 import contextlib
 import os
+import resource
 import socket
 import struct
 import threading
@@ -15,7 +16,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from pinch.common.errors import PinchError
-from pinch.common.system.linux import close_descriptors, request_short_time_slice, write_back_range
+from pinch.common.system.linux import close_descriptors, request_short_time_slice, write_back_file
+from pinch.common.system.resources import get_process_limit
 from pinch.common.system.threads import try_start_thread
 from pinch.worker.mount.filesystem.page_budget import MAX_RANGE_BYTES, PageBudget
 from pinch.worker.mount.fuse.kernel import OperationError
@@ -24,7 +26,8 @@ from pinch.worker.mount.mountpoint import libc
 
 CLONE_FILES = 0x400
 MAX_PATH_BYTES = 4096
-MAX_OPEN_FILE_COUNT = 256
+MAX_OPEN_FILE_COUNT = 256  # Until a sweep closes some, twice as many may be open.
+DESCRIPTOR_LIMIT_DIVISOR = 8
 MAX_QUEUE_LENGTH = 8192
 OPEN_REQUEST = struct.Struct("<Q?")  # node ID, whether to write back its dirty pages; the path follows
 
@@ -49,6 +52,8 @@ class Readahead:
         self._get_path = get_path
         self._idle_seconds = idle_seconds
         self._files: dict[int, OpenFile] = {}
+        descriptor_limit = get_process_limit(resource.RLIMIT_NOFILE)
+        self._max_file_count = min(descriptor_limit // DESCRIPTOR_LIMIT_DIVISOR, MAX_OPEN_FILE_COUNT)
         self._has_closing_thread = False
         self._lock = threading.Lock()  # Only its holder takes from the queue, and adds or removes files.
         self._opener: socket.socket | None = None
@@ -69,8 +74,14 @@ class Readahead:
     def write_back_pages(self, node_id: int) -> None:
         """Make the kernel send the dirty pages of the file's mappings. Unlike an invalidation, keep them."""
         with self._threads.depend_on_requests():
-            if self.is_enabled and self._threads.thread_count > 1:
+            if self._threads.thread_count > 1:
                 self._open_node(node_id, writes_back=True)
+
+    def stop_opening(self) -> None:
+        """Call this before the exit, which an OPEN that the server has read would block forever."""
+        self.is_enabled = False
+        with self._opener_lock:
+            pass
 
     def has_handle(self, node_id: int) -> bool:
         file = self._files.get(node_id)
@@ -112,9 +123,9 @@ class Readahead:
         self._has_closing_thread = self._has_closing_thread or try_start_thread(self._maintain_files)
         if not self._has_closing_thread:
             return None
-        if len(self._files) >= MAX_OPEN_FILE_COUNT:
+        if len(self._files) >= self._max_file_count:
             self.budget.sweep_event.set()
-            if len(self._files) >= 2 * MAX_OPEN_FILE_COUNT:
+            if len(self._files) >= 2 * self._max_file_count:
                 return None
         file = self._files[node_id] = OpenFile(self._open_node(node_id, writes_back=False))
         return file
@@ -128,7 +139,7 @@ class Readahead:
                     return None
                 self._opener = opener
             failed_path = b""  # Also the path of a deleted file.
-            while (path := self._get_path(node_id)) not in (failed_path, b""):
+            while self.is_enabled and (path := self._get_path(node_id)) not in (failed_path, b""):
                 full_path = b"%b/%b" % (self._directory, path)
                 self._opener.send(OPEN_REQUEST.pack(node_id, writes_back) + full_path[:MAX_PATH_BYTES])
                 reply, descriptors, *_ = socket.recv_fds(self._opener, 1, 1)
@@ -151,7 +162,7 @@ class Readahead:
             try:
                 descriptor = os.open(request[OPEN_REQUEST.size :], os.O_NOFOLLOW | os.O_NONBLOCK)
                 if (is_found := os.fstat(descriptor).st_ino == node_id) and writes_back:
-                    write_back_range(descriptor, 0, 0)
+                    write_back_file(descriptor, waits_for_end=True)
                     os.fstatvfs(
                         descriptor
                     )  # Before Linux 6.16, the WRITEs are only queued. This follows them.
@@ -172,7 +183,7 @@ class Readahead:
             self.budget.sweep_event.wait(max(check_time - time.monotonic(), 0))
             self.budget.sweep_event.clear()
             closed_files = {}
-            if (is_idle_check := time.monotonic() >= check_time) or len(self._files) >= MAX_OPEN_FILE_COUNT:
+            if (is_idle_check := time.monotonic() >= check_time) or len(self._files) >= self._max_file_count:
                 with self._lock:
                     closed_files = self._remove_files(is_idle_check)
                     if not self._files and not closed_files:
@@ -188,7 +199,7 @@ class Readahead:
 
     def _remove_files(self, is_idle_check: bool) -> dict[int, OpenFile]:
         """Remove the oldest files beyond half of the limit, or those that have been idle."""
-        node_ids = list(self._files)[: -MAX_OPEN_FILE_COUNT // 2]
+        node_ids = list(self._files)[: -self._max_file_count // 2]
         if is_idle_check:
             node_ids = [node_id for node_id, file in self._files.items() if not file.is_used]
             for file in self._files.values():

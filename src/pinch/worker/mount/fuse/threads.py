@@ -5,16 +5,21 @@ waits, it passes the lead to another thread.
 """
 
 import contextlib
+import functools
 import os
 import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
 
+from pinch.common.system.allocator import release_free_memory
 from pinch.common.system.linux import request_short_time_slice
-from pinch.common.system.threads import can_add_thread, try_start_thread
+from pinch.common.system.resources import get_memory_limit
+from pinch.common.system.threads import MIN_THREAD_COUNT, can_add_thread, try_start_thread
 
 MAX_THREAD_COUNT = 128
+MEMORY_LIMIT_PER_THREAD = 4 << 20  # A thread with a large request takes about an eighth of that.
+IDLE_TIMEOUT_SECONDS = 0.5
 WATCHDOG_INTERVAL_SECONDS = 0.02
 
 
@@ -37,24 +42,38 @@ class LeaderPool:
         self._lead = threading.Lock()
         self._idle_threads = threading.Semaphore(0)
         self.thread_count = 0
+        self._count_lock = threading.Lock()
         self._watched_calls: list[object] = []  # Whichever thread removes an item has the lead.
         self._has_new_call = threading.Event()
         self._has_watchdog = False
         self._dependent_thread_ids: set[int] = set()
 
+    @functools.cached_property
+    def _max_thread_count(self) -> int:
+        return min(get_memory_limit() // MEMORY_LIMIT_PER_THREAD, MAX_THREAD_COUNT)
+
     def start_thread(self) -> bool:
         """Return False if a limit prevents it. Requests then wait for the existing threads."""
-        is_started = try_start_thread(self._run_thread)
-        self.thread_count += is_started
+        with self._count_lock:
+            is_started = try_start_thread(self._run_thread)
+            self.thread_count += is_started
         return is_started
 
-    def wait_for_lead(self, is_new_thread: bool) -> None:
+    def wait_for_lead(self, is_new_thread: bool) -> bool:
+        """Return False if the thread is not needed, and must end."""
         self.active_thread_ids.discard(thread_id := threading.get_native_id())
         if not is_new_thread:
             self._idle_threads.release()
-        self._lead.acquire()
+        while not self._lead.acquire(
+            timeout=IDLE_TIMEOUT_SECONDS if self.thread_count > MIN_THREAD_COUNT else -1
+        ):
+            with self._count_lock:
+                if self.thread_count > MIN_THREAD_COUNT and self._idle_threads.acquire(blocking=False):
+                    self.thread_count -= 1
+                    return False
         self.active_thread_ids.add(thread_id)
         self.state.is_leader = True
+        return True
 
     def pass_lead(self) -> None:
         if self.state.is_leader:
@@ -94,7 +113,12 @@ class LeaderPool:
 
     def _release_lead(self) -> None:
         is_needed = not self._idle_threads.acquire(blocking=False)
-        if is_needed and self.thread_count < MAX_THREAD_COUNT and can_add_thread(self.thread_count):
+        count = self.thread_count
+        if (
+            is_needed
+            and (count < MIN_THREAD_COUNT or count < self._max_thread_count)
+            and can_add_thread(count)
+        ):
             self.start_thread()
         self._lead.release()
 
@@ -107,6 +131,8 @@ class LeaderPool:
             # The reader would otherwise wait forever. The launcher fails the run on this exit status.
             traceback.print_exc()
             os._exit(os.EX_SOFTWARE)
+        self.thread_ids.discard(threading.get_native_id())  # A process's thread may get this ID.
+        release_free_memory()
 
     def _watch_calls(self) -> None:
         while self._has_new_call.wait():

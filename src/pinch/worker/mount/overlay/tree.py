@@ -117,6 +117,7 @@ class Overlay:
             raise OperationError(errno.EPERM)
         node = self.add_stored_node(undo_umask(path, mode), mode)
         node.link_target = link_target
+        node.mtime_ns = time.time_ns()  # The file system's clock lags behind the one that writes use.
         self._link_node(parent, name, node)
         return node
 

@@ -49,7 +49,7 @@ class StandaloneServer(FuseServer):
     def record_unmount(self) -> None:
         """Call this after the unmount, from which on the kernel knows who still needs the server."""
         self._watched_opcodes = frozenset()
-        self._readahead.is_enabled = False
+        self._readahead.stop_opening()
 
     def _open_version(self, client: AgentClient, label: str) -> CountingReader:
         return CountingReader(client, label)
