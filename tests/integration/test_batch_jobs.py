@@ -2,6 +2,7 @@ import mmap
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -116,11 +117,13 @@ def test_default_budget_fits_the_job(monkeypatch, variables, free_mib, memory_mi
 @pytest.mark.parametrize(
     ("variables", "expected_mib"),
     [
-        ({"TASKS_PER_NODE": "8"}, 32),
+        ({"TASKS_PER_NODE": "8", "NTASKS": "8"}, 32),
+        ({"TASKS_PER_NODE": "8", "NTASKS_PER_NODE": "8"}, 32),
+        ({"TASKS_PER_NODE": "128"}, 256),  # The CPUs of an exclusive job.
         ({"TASKS_PER_NODE": "8", "STEP_TASKS_PER_NODE": "2"}, 128),
-        ({"TASKS_PER_NODE": "8(x2),4,1", "NODEID": "1"}, 32),
-        ({"TASKS_PER_NODE": "8(x2),4,1", "NODEID": "2"}, 64),
-        ({"TASKS_PER_NODE": "none", "NODEID": "-1"}, 256),
+        ({"TASKS_PER_NODE": "8(x2),4,1", "NTASKS": "21", "NODEID": "1"}, 32),
+        ({"TASKS_PER_NODE": "8(x2),4,1", "NTASKS": "21", "NODEID": "2"}, 64),
+        ({"TASKS_PER_NODE": "none", "NTASKS": "1", "NODEID": "-1"}, 256),
     ],
 )
 def test_tasks_of_a_job_share_its_memory(monkeypatch, variables, expected_mib):
@@ -156,3 +159,24 @@ def test_default_cache_stops_growing_before_the_disk_is_full(monkeypatch, tmp_pa
     assert not file.write_views(views, BLOCK_BYTES)
     assert file.write_views(views, 0)
     file.close()
+
+
+def test_headroom_of_a_slurm_step_counts_the_rss_of_all_its_processes(tmp_path):
+    """Without a cgroup, Slurm's OverMemoryKill counts shared memory once for each process."""
+    code = """
+import mmap, os
+from pinch.common.system.memory_headroom import get_memory_headroom
+memory, (read_end, write_end) = mmap.mmap(-1, 100 << 20), os.pipe()
+pid = os.fork()
+memory[:: mmap.PAGESIZE] = bytes(len(memory) // mmap.PAGESIZE)
+if pid:
+    os.write(write_end, b"1")
+    os.wait()
+else:
+    os.read(read_end, 1)
+    print(get_memory_headroom() >> 20)
+"""
+    (step := tmp_path / "slurmstepd").symlink_to("/bin/sh")
+    command = [step, "-c", '"$@"; true', "sh", sys.executable, "-c", code]
+    output = subprocess.check_output(command, env=os.environ | {"SLURM_MEM_PER_NODE": "1024"})
+    assert 700 < int(output) < 824

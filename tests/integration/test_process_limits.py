@@ -118,7 +118,7 @@ def test_run_continues_when_no_thread_can_start(cluster, version, tmp_path):
 
 @pytest.mark.parametrize("name", ["ulimit -v", "ulimit -Hn", "pids.max", "/memory."])
 def test_run_that_cannot_fit_is_refused(cluster, version, tmp_path, name):
-    with create_pids_cgroup(6) as (_, pids_prefix), create_memory_cgroup(44 * MIB) as cgroup:
+    with create_pids_cgroup(6) as (_, pids_prefix), create_memory_cgroup(60 * MIB) as cgroup:
         prefix = {
             "ulimit -v": ["prlimit", f"--as={64 * MIB}"],
             "ulimit -Hn": ["prlimit", "--nofile=32"],
@@ -176,3 +176,27 @@ def test_run_near_the_process_limit_of_a_user_is_refused_or_succeeds(cluster, ve
             assert result.returncode == 0 or b"`ulimit -u`" in result.stderr, (limit, result.stderr)
             statuses.append(result.returncode)
     assert (statuses[0], statuses[-1]) == (75, 0)
+
+
+def test_many_mapped_files_fit_the_descriptor_limit(cluster, tmp_path):
+    code = """
+        import mmap, os, sys
+        for index in range(100):
+            with open(f"{sys.argv[1]}/{index}", "rb") as file:
+                mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)[:40_000]
+        for index in range(20):  # Each takes a descriptor of the mount server.
+            os.write(os.open(f"{sys.argv[1]}/{index}.new", os.O_WRONLY | os.O_CREAT), b"1")
+    """
+    label = cluster.publish_files({str(index): bytes(50_000) for index in range(100)}).label
+    options = ["--output-directory", tmp_path / "output"]
+    Analysis(cluster, label, code, tmp_path, options, ["{data}"], ["prlimit", "--nofile=64"]).finish()
+
+
+def test_agent_does_not_inherit_an_ignored_sigchld(cluster, version, tmp_path):
+    """It signals its children by ID, which is safe only until they are reaped."""
+    prefix = ["env", "--ignore-signal=CHLD"]
+    analysis = Analysis(cluster, version.label, "print(flush=True); input()", tmp_path, prefix=prefix)
+    analysis.process.stdout.readline()
+    status = Path(f"/proc/{analysis.get_children()[0].pid}/status").read_text()
+    analysis.finish(0, "\n")
+    assert not int(status.partition("SigIgn:")[2].split()[0], 16) >> signal.SIGCHLD - 1 & 1

@@ -294,3 +294,25 @@ def test_session_continues_after_ctrl_c_during_a_stall(create_cluster, tmp_path)
         cluster.start_nodes()
         assert session.communicate("\n")[0] == CHECKSUM
     assert session.returncode == 0
+
+
+@pytest.mark.parametrize("action", ["--default-signal=INT", "--ignore-signal=INT"])
+def test_sigint_leaves_the_agent_to_its_runs(cluster, version, tmp_path, action):
+    variables = {"PINCH_CACHE_DIR": str(tmp_path / "cache")}
+    environment = cluster.environment | variables
+    command = ["env", action, *PINCH_COMMAND, "agent", "serve", "--cache-budget", "100MiB"]
+    with subprocess.Popen(command, env=environment, start_new_session=True) as process:
+        try:
+            wait_until(
+                lambda: (
+                    not cluster.run_pinch("agent", "status", environment=environment, check=False).returncode
+                )
+            )
+            analysis = Analysis(cluster, version.label, READ_AFTER_INPUT, tmp_path, variables=variables)
+            analysis.process.stdout.readline()
+            os.killpg(process.pid, signal.SIGINT)
+            assert analysis.finish(0, "\n").stdout == CHECKSUM
+            if action.startswith("--default"):
+                wait_until(lambda: process.poll() is not None)
+        finally:
+            process.kill()

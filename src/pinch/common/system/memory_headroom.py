@@ -3,14 +3,31 @@
 import contextlib
 import os
 import re
+import time
 
-from pinch.common.system.resources import get_physical_memory, list_memory_limits
+from pinch.common.system.procfs import iterate_ancestor_pids, iterate_descendants, read_process_file
+from pinch.common.system.resources import get_physical_memory, get_slurm_memory_limit, list_memory_limits
 
 MAX_FILE_BYTES = 16 << 10
 AVAILABLE_KIBIBYTES = re.compile(rb"MemAvailable: *(\d+)")
 # Shared memory is on the anonymous lists, so these counters exclude it.
 V1_RECLAIMABLE_BYTES = re.compile(rb"\ntotal_(?:in)?active_file (\d+)")
 V2_RECLAIMABLE_BYTES = re.compile(rb"\n(?:(?:in)?active_file|slab_reclaimable) (\d+)")
+RESIDENT_KIBIBYTES = re.compile(rb"\nRssAnon:\s*(\d+) kB\nRssFile:\s*(\d+) kB\nRssShmem:\s*(\d+)")
+STEP_SAMPLE_SECONDS = 0.1  # Slurm samples at most once a second.
+# This covers a process's libraries. A job that maps more, and stays alive, is at a site without enforcement.
+MAX_FILE_KIBIBYTES = 64 << 10
+
+
+def count_resident_bytes(root_pid: int) -> int:
+    """Add the RSS of the descendants, as Slurm's OverMemoryKill does. Each counts the memory tier again."""
+    matches = (
+        RESIDENT_KIBIBYTES.search(read_process_file(pid, "status")) for pid in iterate_descendants(root_pid)
+    )
+    return (
+        sum(int(item[1]) + min(int(item[2]), MAX_FILE_KIBIBYTES) + int(item[3]) for item in matches if item)
+        << 10
+    )
 
 
 class HeadroomGauge:
@@ -22,6 +39,10 @@ class HeadroomGauge:
         limits = [item for item in list_memory_limits() if item[2] < self._physical_bytes]
         self._limits = [(str(directory), name) for directory, name, _ in limits]
         self.limit_bytes = min((limit for _, _, limit in limits), default=self._physical_bytes)
+        self._step_limit_bytes = get_slurm_memory_limit()
+        pids = iterate_ancestor_pids(os.getpid()) if 0 < self._step_limit_bytes < self.limit_bytes else ()
+        self._step_pid = next((pid for pid in pids if read_process_file(pid, "comm") == b"slurmstepd\n"), 0)
+        self._step_bytes, self._step_sample_time = 0, 0.0
 
     def read_headroom(self) -> int:
         """Return the bytes that the machine or the tightest cgroup has left, page cache included."""
@@ -32,6 +53,11 @@ class HeadroomGauge:
         for directory, limit_name in self._limits:
             with contextlib.suppress(OSError, ValueError):  # The cgroup is gone, or its limit is now "max".
                 headroom = min(headroom, self._read_cgroup_headroom(directory, limit_name))
+        if self._step_pid:
+            if time.monotonic() >= self._step_sample_time:
+                self._step_bytes = count_resident_bytes(self._step_pid)
+                self._step_sample_time = time.monotonic() + STEP_SAMPLE_SECONDS
+            headroom = min(headroom, self._step_limit_bytes - self._step_bytes)
         return headroom
 
     def close(self) -> None:

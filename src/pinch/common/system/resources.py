@@ -50,7 +50,10 @@ def get_memory_limit(task_count: int = 1) -> int:
 
 def count_slurm_tasks() -> int:
     """Return how many tasks the Slurm step or job has on this node. "2(x3),1" lists 2, 2, 2 and 1."""
-    text = os.environ.get("SLURM_STEP_TASKS_PER_NODE") or os.environ.get("SLURM_TASKS_PER_NODE", "")
+    text = os.environ.get("SLURM_STEP_TASKS_PER_NODE", "")
+    # Unless the job has asked for tasks, Slurm lists its CPUs there.
+    if not text and ("SLURM_NTASKS" in os.environ or "SLURM_NTASKS_PER_NODE" in os.environ):
+        text = os.environ.get("SLURM_TASKS_PER_NODE", "")
     node_index = int(value) if (value := os.environ.get("SLURM_NODEID", "")).isdecimal() else 0
     for task_count, node_count in re.findall(r"(\d+)(?:\(x(\d+)\))?", text):
         if (node_index := node_index - int(node_count or 1)) < 0:

@@ -5,6 +5,7 @@ import contextlib
 import gc
 import os
 import resource
+import signal
 import socket
 import threading
 import traceback
@@ -43,6 +44,7 @@ def run_agent(
 ) -> NoReturn:
     """Serve one run. `lease` is its part of a shared agent."""
     mark_as_infrastructure()
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is ignored, a child's ID is freed without a wait.
     listener_descriptor, error_descriptor, *pidfds = descriptors
     if launch.memory_descriptor is not None:
         launch.memory_descriptor = pidfds.pop()

@@ -8,7 +8,7 @@ from pinch.common.system.resources import get_process_limit, iterate_limits, lis
 from pinch.model.names import format_size
 from pinch.worker.mount.namespace import find_error_in_fork
 
-MIN_MEMORY_BYTES = 48 << 20
+MIN_MEMORY_BYTES = 64 << 20
 MIN_ADDRESS_SPACE_BYTES = 80 << 20
 MIN_DESCRIPTOR_COUNT = 64
 MIN_FREE_TASK_COUNT = 10
@@ -25,7 +25,7 @@ def check_process_limits() -> None:
     for name, limit_bytes, min_bytes in sizes:
         if limit_bytes < min_bytes:
             needed, allowed = format_size(min_bytes), format_size(limit_bytes)
-            raise AdmissionError(f"a run needs {needed} of memory, but {name} allows {allowed}")
+            raise AdmissionError(f"a run needs a memory limit of {needed}, but {name} allows {allowed}")
     for directory, name, limit in iterate_limits("pids", "pids.max", "pids.max"):
         with contextlib.suppress(OSError):
             if (count := limit - int((directory / "pids.current").read_text())) < MIN_FREE_TASK_COUNT:

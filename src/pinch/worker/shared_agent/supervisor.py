@@ -138,10 +138,10 @@ class SharedAgent:
             self._is_terminating |= not status.is_running or status.start_ticks != self._leader.start_ticks
 
     def _handle_signals(self) -> None:
+        is_interruptible = signal.getsignal(signal.SIGINT) != signal.SIG_IGN
         ignore_job_signals()
-        signal.signal(signal.SIGINT, signal.SIG_DFL)
         read_end, write_end = os.pipe()
-        for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        for signal_number in (signal.SIGTERM, signal.SIGHUP, *[signal.SIGINT] * is_interruptible):
             signal.signal(signal_number, lambda *_: os.write(write_end, b"\0"))
         self._selector.register(read_end, selectors.EVENT_READ, functools.partial(self._terminate, read_end))
 
