@@ -11,6 +11,7 @@ from fsspec.asyn import sync
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from tests.support.cluster import create_dataset_name
 from tests.support.object_store import create_client_environment, run_minio, run_proxy
+from tests.support.saves import run_shell
 from tests.support.trees import create_random_bytes, write_tree
 
 RECORDING = create_random_bytes(9 * CHUNK_BYTES + 7, 0)
@@ -271,3 +272,30 @@ def test_old_s3fs_is_refused_with_the_remedy(cluster, prefix, tmp_path, command)
     name = cluster.publish_files(SMALL_FILES).dataset_name
     result = prefix.run_pinch(command, name, status=2, PYTHONPATH=str(tmp_path))
     assert "s3fs 0.4.2 is too old: run `pip install --upgrade 'pinchfs[s3]'`" in result.stderr
+
+
+@pytest.mark.parametrize("protocol", ["s3", "gztar", "zip"])
+def test_results_of_a_failed_or_killed_run_are_not_imported(cluster, prefix, tmp_path, protocol):
+    version, source = cluster.publish_files({"a": b"1"}), tmp_path / "source"
+    for name, exit_status in {"succeeded": 0, "failed": 3}.items():
+        run_shell(cluster, version, tmp_path / name, f"put 1 d/a; exit {exit_status}", in_results=True)
+        shutil.copytree(tmp_path / name, source / name)
+    write_tree(source, {"killed/d/a": b"1", ".pinch-lock-killed": b"", ".pinch-lock-removed": b""})
+    if protocol == "s3":
+        paths = filter(os.path.isfile, source.rglob("*"))
+        prefix.write_objects({path.relative_to(source): path.read_bytes() for path in paths})
+        template = prefix.url + "/{}"
+    else:
+        template = f"{protocol[-3:]}://{{}}::{shutil.make_archive(tmp_path / 'a', protocol, source)}"
+    name = create_dataset_name()
+    for path, options, message in [
+        ("", ["--exclude=killed"], "has failed with status 3"),
+        ("failed/d", [], "has failed with status 3"),
+        ("", ["--exclude=failed"], "was killed"),
+        ("killed", [], "was killed"),
+    ]:
+        prefix.url = template.format(path)
+        assert message in prefix.run_pinch("publish", name, *options, status=2).stderr
+    prefix.url = template.format("")
+    prefix.run_pinch("publish", name, "--exclude=failed", "--exclude=killed")
+    assert cluster.read_files(name) == {"succeeded/d/a": b"1\n"}

@@ -87,7 +87,12 @@ def test_requests_do_not_grow_with_the_number_of_directories(cluster, minio):
     reads = [request for request in requests if request.startswith(b"get ") and b"if-match" in request]
     marker_checks = [request for request in requests if b"/.pinch-export.partial " in request]
     assert len(marker_checks) == 2  # One for each scan and each directory above the URL.
-    assert (len(reads), len(requests)) == (len(files), len(listings) + len(marker_checks) + len(files))
+    run_checks = [
+        request for request in requests if b"/.pinch-results" in request or b"/.pinch-lock" in request
+    ]
+    assert len(run_checks) == 2  # A run's record and its lock, for each directory above the URL.
+    other_count = len(listings) + len(marker_checks) + len(run_checks)
+    assert (len(reads), len(requests)) == (len(files), other_count + len(files))
 
 
 def test_keys_are_imported_whatever_their_order_in_the_listing(cluster, minio, tmp_path):

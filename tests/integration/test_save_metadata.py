@@ -117,5 +117,5 @@ def test_replaced_results_have_the_times_and_modes_of_their_run(cluster, tmp_pat
             expected = list_entries(cluster, version, tmp_path / str(index), script, in_results=True)
             cluster.run_pinch("save", tmp_path / str(index), study.name, "--into", "task", "--replace")
         actual = list_entries(cluster, cluster.list_versions(study.name)[-1], tmp_path / "unused", "cd task")
-        assert float(actual.pop(".")[1]) >= float(expected.pop(".")[1])
+        assert actual.pop(".")[1] == expected.pop(".")[1]  # The directory's own mode is no result.
         assert actual == expected

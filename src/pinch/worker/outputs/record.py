@@ -155,12 +155,15 @@ def _hash_zero_chunk() -> bytes:
 
 @contextlib.contextmanager
 def _allow_changes(directory: str) -> Iterator[None]:
-    mode = stat.S_IMODE(os.stat(directory).st_mode)
+    """Keep the directory's mode and mtime, which is a result."""
+    mode = stat.S_IMODE((status := os.stat(directory)).st_mode)
     if is_protected := not os.access(directory, os.R_OK | os.W_OK | os.X_OK):  # As after `chmod -R a-w`.
         os.chmod(directory, mode | stat.S_IRWXU)
     try:
         yield
     finally:
+        with contextlib.suppress(OSError):  # The directory has another owner.
+            os.utime(directory, ns=(status.st_atime_ns, status.st_mtime_ns))
         if is_protected:
             os.chmod(directory, mode)
 

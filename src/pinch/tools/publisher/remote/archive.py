@@ -14,12 +14,14 @@ from fsspec.utils import infer_compression
 
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.names import decode_key, encode_key
-from pinch.tools.publisher.remote.files import LINK_PROBLEM
+from pinch.tools.publisher.remote.files import HEADER_BYTES, LINK_PROBLEM
+from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 
 # tar ends an archive with 1 KiB of zeros, and pads it to a whole record, by default of 10 KiB.
 MAX_TRAILING_ZERO_BYTES = 65 << 10
 MAX_PADDING_BYTES = 11 << 10
 STREAM_BUFFER_BYTES = 64 << 10
+KEPT_NAMES = (".gitmodules", RESULTS_RECORD_NAME)
 COMPRESSION_SIGNATURES = {
     None: rb"(?s).{257}ustar(\x0000|  \0)",
     "gzip": rb"\x1f\x8b\x08",
@@ -40,6 +42,7 @@ class ArchiveMember(NamedTuple):
     mtime: float
     problem: str  # Why it cannot be imported.
     position: int  # Unique to `header`, and in the order of the archive.
+    first_bytes: bytes = b""  # Of a file with one of KEPT_NAMES, so that reading them takes no further pass.
 
 
 def normalize_member_name(name: str) -> bytes:
@@ -81,6 +84,8 @@ class TarArchive:
                 member = target or ArchiveMember(
                     item, item.isdir(), item.size, item.mtime, problem, item.offset
                 )
+                if item.isreg() and item.name.endswith(KEPT_NAMES) and (stream := archive.extractfile(item)):
+                    member = member._replace(first_bytes=stream.read(HEADER_BYTES))
                 self.members[normalize_member_name(item.name)] = member
                 data_end = item.offset_data + item.size if item.size else item.offset
             self._end_offset, self._data_end = archive.offset, min(data_end, archive.offset)

@@ -25,6 +25,7 @@ from pinch.tools.publisher.placeholders import SUBMODULE_PATH_PATTERN
 from pinch.tools.publisher.remote.archive import ArchiveMember, TarArchive, ZipArchive, normalize_member_name
 from pinch.tools.publisher.remote.archive_reader import ArchiveReader
 from pinch.tools.publisher.remote.files import (
+    HEADER_BYTES,
     LOCAL_PROTOCOLS,
     ListedPath,
     RemoteFiles,
@@ -185,6 +186,20 @@ class ArchiveFiles(RemoteFiles):
             groups[member.header].append(path)
         return [paths for paths in groups.values() if len(paths) > 1]
 
+    def read_headers(self, paths: list[bytes]) -> list[bytes]:
+        return [self._read_header(self._get_member(path)) for path in paths]
+
+    def get_outer_path(self) -> bytes:
+        return self._location[1]
+
+    def read_outer_header(self, outer_path: bytes) -> bytes | None:
+        member = self._location[0].members.get(outer_path)
+        return self._read_header(member) if member else None
+
+    def _read_header(self, member: ArchiveMember) -> bytes:
+        size = 0 if member.problem else min(member.size, HEADER_BYTES)
+        return self._call(b"", partial(self._read_member, member, 0, size))
+
     def list_outer_submodules(self) -> list[bytes]:
         """Return the paths that a .gitmodules above the URL's directory lists."""
         archive, root = self._location
@@ -216,8 +231,10 @@ class ArchiveFiles(RemoteFiles):
     def _read_member(self, member: ArchiveMember, chunk_index: int, size: int) -> bytes:
         """Chunks that are read in order share the open member, since a seek may decompress from its start."""
         archive, offset = self._location[0], chunk_index * CHUNK_BYTES
+        if offset + size <= len(member.first_bytes):
+            return member.first_bytes[offset : offset + size]
         (last_member, file), self._open_member = self._open_member or (None, None), None
-        if file is None or last_member != member or file.tell() > offset:
+        if file is None or last_member != member or file.tell() not in range(0, offset + 1, CHUNK_BYTES):
             file = archive.open_member(member)
         if isinstance(archive, ZipArchive):
             for _ in range(file.tell(), offset, CHUNK_BYTES):  # Since Python 3.12, a seek disables the CRC.

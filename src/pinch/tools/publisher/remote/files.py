@@ -28,11 +28,13 @@ from pinch.tools.publisher.source import (
     SourceError,
     SourceFile,
     Tracking,
+    create_piece,
     create_source_error,
 )
 from pinch.tools.publisher.threads import map_in_threads
 
 MIN_BACKOFF_SECONDS = 0.1
+HEADER_BYTES = 16 << 10
 LOCAL_PROTOCOLS = ("file", "local")  # Their names have the locale's encoding.
 TIME_TAG_PREFIX = "time/"  # Marks a web server's ETag, which may stand for no more than a size and an mtime.
 LINK_PROBLEM = "it is a link or a special file: unpack or download the source, or pass --exclude"
@@ -139,6 +141,23 @@ class RemoteFiles(abc.ABC):
         with contextlib.suppress(SourceError):
             return not self.file_name and bool(self.fetch_file(path))
         return False
+
+    def read_headers(self, paths: list[bytes]) -> list[bytes]:
+        """Return up to HEADER_BYTES from the start of each file."""
+
+        def read_header(path: bytes) -> bytes:
+            file = self.fetch_file(path)
+            return self._read_contents([create_piece(file, 0)])[0][:HEADER_BYTES] if file.size else b""
+
+        return map_in_threads(read_header, paths)
+
+    def get_outer_path(self) -> bytes:
+        """Return the URL's path in its bucket or archive. Empty if what is above the URL is not known."""
+        return b""
+
+    def read_outer_header(self, outer_path: bytes) -> bytes | None:
+        """Like `read_headers`, for a path in that bucket or archive. None if there is no such file."""
+        return None
 
     def list_submodules(self, directory: bytes) -> list[bytes]:
         """Return the paths that the .gitmodules in `directory` lists."""

@@ -1,6 +1,7 @@
 """Lists and reads the objects below an S3 prefix. s3fs provides the client and its settings."""
 
 import contextlib
+import os
 from collections.abc import Callable, Iterator
 from functools import cached_property, partial
 from typing import Any
@@ -11,7 +12,8 @@ from fsspec.core import url_to_fs
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.names import decode_key, encode_key
 from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME, describe_partial_file
-from pinch.tools.publisher.remote.files import ListedPath, RemoteFiles, create_remote_file
+from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.remote.files import HEADER_BYTES, ListedPath, RemoteFiles, create_remote_file
 from pinch.tools.publisher.remote.timeouts import create_timeout_options
 from pinch.tools.publisher.source import Piece, SourceError, SourceFile, create_directory
 
@@ -47,21 +49,33 @@ class S3Files(RemoteFiles):
             raise self.create_error(b"", problem)
         return b""
 
+    def get_outer_path(self) -> bytes:
+        return encode_key(self._call(b"", lambda: self._location[2]).lstrip("/"))
+
+    def read_outer_header(self, outer_path: bytes) -> bytes | None:
+        file_system, bucket, *_ = self._location
+        options = {"Bucket": bucket, "Key": decode_key(outer_path), **file_system.req_kw}
+
+        def request_header() -> bytes:
+            if not file_system.call_s3("head_object", **options)["ContentLength"]:
+                return b""
+            with contextlib.closing(
+                file_system.call_s3("get_object", Range=f"bytes=0-{HEADER_BYTES - 1}", **options)["Body"]
+            ) as body:
+                return bytes(sync(file_system.loop, body.read))
+
+        with contextlib.suppress(SourceError):  # It is absent, or the credentials cannot read above the URL.
+            return self._call(b"", request_header)
+        return None
+
     def check_ancestors(self) -> None:
         """Raise SourceError if the URL is a part of an unfinished export, whose marker is at its root."""
-        file_system, bucket, key, _ = self._call(b"", lambda: self._location)
-        names = key.split("/") if key else []
-        for depth in range(len(names)):
-            marker_key = "/".join([*names[:depth], decode_key(EXPORT_MARKER_NAME)])
-            options = {"Bucket": bucket, "Key": marker_key, **file_system.req_kw}
-            try:
-                self._call(b"", partial(file_system.call_s3, "head_object", **options))
-            except SourceError:  # It is absent, or these credentials cannot read above the URL.
-                continue
-            problem = describe_partial_file(EXPORT_MARKER_NAME)
-            raise self.create_error(
-                b"", f"it is a part of s3://{'/'.join([bucket, *names[:depth]])}: {problem}"
-            )
+        for directory in map(os.path.dirname, iterate_ancestors(self.get_outer_path())):
+            if self.read_outer_header(os.path.join(directory, EXPORT_MARKER_NAME)) is not None:
+                url = f"s3://{self._location[1]}/{os.fsdecode(directory)}".removesuffix("/")
+                raise self.create_error(
+                    b"", f"it is a part of {url}: {describe_partial_file(EXPORT_MARKER_NAME)}"
+                )
 
     def has_path(self, path: bytes) -> bool:
         return super().has_path(path) or (not self.file_name and self._has_children(path))

@@ -20,6 +20,7 @@ from pinch.tools.publisher.remote.files import ListedPath, RemoteFiles
 from pinch.tools.publisher.remote.fsspec_files import FsspecFiles
 from pinch.tools.publisher.remote.ftp_files import FtpFiles
 from pinch.tools.publisher.remote.http_files import HttpFiles
+from pinch.tools.publisher.remote.run_records import check_listed_records, check_outer_records
 from pinch.tools.publisher.remote.s3_files import S3Files
 from pinch.tools.publisher.source import (
     PublishSource,
@@ -90,6 +91,7 @@ class RemoteSource(PublishSource):
         self.path_filter = PathFilter(Exclusions(patterns, prefix=prefix), includes_git)
         self.keeps_digests = backend is not HttpFiles  # A rewrite that restores the mtime keeps such an ETag.
         self._includes_git = includes_git
+        self._is_first_scan = True
         self._allows_hard_links = allows_hard_links
 
     def scan_files(self) -> Iterator[SourceFile]:
@@ -97,11 +99,15 @@ class RemoteSource(PublishSource):
         if isinstance(self._files, S3Files):
             self._files.check_ancestors()
         yield create_directory(b"")
-        listing = (
+        listing: Iterable[ListedPath] = (
             map(ListedPath, self._listed_paths)
             if self._listed_paths
             else self._files.iterate_listing(self._is_skipped)
         )
+        if self._is_first_scan:
+            self._is_first_scan = False
+            check_outer_records(self._files)
+            listing = check_listed_records(self._files, listing, self._is_skipped)
         items, is_empty = self._select_paths(self._check_submodules(_sort_depth_first(listing))), True
         while batch := list(islice(items, DESCRIPTION_BATCH_SIZE)):
             is_empty = False
