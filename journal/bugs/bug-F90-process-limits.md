@@ -32,13 +32,11 @@ waits behind them.
 
 The age of the oldest request is no evidence: a healthy one waits without a bound at `--max-fetch` or for the output directory.
 
-**Not seen.** A loop that itself does I/O looks like work. Where the kernel hides `wchan` or `/proc/PID/io`, the respective rule does nothing.
+**Not seen.** A loop that itself does I/O looks like work to these rules. Where the kernel hides `wchan` or `/proc/PID/io`, the respective rule does nothing.
 
 **Tests.** `integration/test_hung_helpers.py` injects each hang into a real run. `unit/test_hang_detector.py` has saturated and starved processes that must survive.
 
 **Cost.** Two more reads of `/proc` a second for each helper, and one for each waiting request.
-
-The expected failure for a loop with I/O is `test_run_ends_if_its_agent_spins_with_writes`. The loop is injected: no real run has shown one.
 
 ## Attempts
 
@@ -47,5 +45,8 @@ With a timeout of 1.5 s, the expected failure passed under `pytest --runxfail`: 
 
 - A callback that wrote for twice the timeout and then returned gave status 69, where the run succeeds without the timer. The timer cannot tell long work from a loop.
 - A loop of 12 s with writes in a request of the mount server was not detected. That server has no event loop, and its main thread goes on waking up.
+
+That timer is now in use for the agent and the gateway, with 60 s (`test_run_ends_if_its_agent_spins_with_writes`). A callback that computes for so long has stalled every read, so it counts as a hang.
+The timer also needs no access to `/proc`, which a user namespace denies. Such a loop in the mount server remains undetected. All of these loops are injected: no real run has shown one.
 
 Any tester, reviewer or developer that this file credits was a model.

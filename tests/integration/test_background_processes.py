@@ -215,6 +215,22 @@ def test_daemon_is_killed_and_named_without_a_wait(start_job, tmp_path, start, o
     assert not is_mounted(str(tmp_path / "data"))
 
 
+@pytest.mark.parametrize(
+    "argument",
+    [
+        "$PINCH_RESULTS",
+        pytest.param(
+            "",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N10: it looks like a server"),
+        ),
+    ],
+)
+def test_kill_of_a_daemon_that_would_write_later_fails_the_run(start_job, argument):
+    options = ["--background-timeout", "0.2", "--results-directory", "results"]
+    analysis, _ = start_job(f"setsid sh job {argument} &", options, rest="touch $PINCH_RESULTS/late")
+    analysis.finish(74, "\n")
+
+
 def test_daemon_lives_as_long_as_a_job_that_may_need_it(start_job, tmp_path):
     start = "setsid sh -c 'echo $$ > daemon.pid; exec sleep infinity' & sh job &"
     analysis, _ = start_job(start, WAIT_FOREVER, rest="kill -0 $(cat daemon.pid) && echo alive")

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import subprocess
 import tempfile
 
 import psutil
@@ -14,6 +15,7 @@ from tests.support.jobs import (
     RunFactory,
     has_exited,
     run_job,
+    start_shell,
     suspend_process,
 )
 from tests.support.runs import Analysis
@@ -248,8 +250,32 @@ def test_setgid_program_gains_no_group_that_could_not_read_the_mount(
     assert outside_id == "1" and (inside_id == "1") == has_changed
 
 
-def test_other_user_cannot_read_the_default_path(cluster, tmp_path):
-    label = publish_value(cluster, tmp_path / "source", b"one\n")
+def test_only_the_run_s_own_process_reads_the_default_path_as_another_user(cluster, label, tmp_path):
     as_user = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
-    result = cluster.run_pinch("run", label, "--", *as_user, "cat", "{data}/value", check=False)
-    assert result.returncode == 1 and "Permission denied" in result.stderr
+    script = f"echo $$ $PINCH_DATA $({' '.join(as_user)} sh -c 'cat $PINCH_DATA/*'); read line"
+    analysis, line = start_shell(
+        cluster, label, tmp_path, script, prefix=["sh", "-c", 'umask 077; exec "$@"', "-"]
+    )
+    pid, path, *values = line.split()
+    result = subprocess.run(
+        [*as_user, "cat", f"/proc/{pid}/root{path}/value"], capture_output=True, text=True
+    )
+    analysis.finish(0, "\n")
+    assert values == ["one"] and result.returncode == 1 and "Permission denied" in result.stderr
+
+
+def test_user_with_an_ambient_capability_has_namespaces(cluster, label, on_node, job_directory):
+    script = f"""grep -q 'CapEff:.*800000000' /proc/self/status
+        hold_run first {label}; pinch run {label} -- cat {{data}}/value; end_run first"""
+    result = run_job(cluster, on_node, job_directory, "user with a capability", script)
+    assert result.stdout.split() == ["one", "first:0"]
+
+
+def test_concurrent_runs_of_a_user_reach_each_other_s_processes(cluster, label, on_node, job_directory):
+    """As MPI's ranks do. The third run starts after the one that has created the user namespace has ended."""
+    script = f"""export BEFORE='echo $$ > $RUN.analysis'
+        RUN=first hold_run first {label}; RUN=second hold_run second {label}; end_run first
+        pinch run {label} -- sh -c "readlink /proc/$(cat second.analysis)/fd/0; echo new > {{data}}/value"
+        pinch run {label} -- cat {{data}}/value; end_run second"""
+    output = run_job(cluster, on_node, job_directory, "user", script)
+    assert output.stdout.split() == ["first:0", f"{job_directory}/second.input", "one", "second:0"]

@@ -138,3 +138,13 @@ def test_reader_from_outside_gets_no_wrong_bytes_from_the_mount_path_of_a_failed
             file.read()
         with contextlib.suppress(OSError):
             file.close()
+
+
+def test_command_whose_own_chunk_is_unreadable_gives_69(cluster, tmp_path):
+    (tmp_path / "source").mkdir()
+    (program := tmp_path / "source/program").write_bytes(b"#!/bin/sh\nexit\n" + b"#" * 200_000)
+    program.chmod(0o755)
+    run = ["run", cluster.publish_directory(program.parent).label, "--stall-timeout", "1"]
+    result = cluster.run_pinch(*run, "--max-fetch", "1kB", "--", "{data}/program", check=False)
+    assert result.returncode == 69 and "--max-fetch" in result.stderr
+    assert cluster.run_pinch(*run, "--", "{data}/absent", check=False).returncode == 127

@@ -1,13 +1,12 @@
 """An agent or a mount server with an injected hang. The timeouts are shortened in the same way."""
 
 import os
-import subprocess
 import textwrap
 
 import pytest
 
 from tests.support.runs import Analysis
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.low_load
 
@@ -64,22 +63,39 @@ def test_request_that_waits_for_a_slow_agent_is_no_deadlock(cluster, tmp_path):
     assert start_analysis(cluster, tmp_path, injected_code).finish().stdout == "10000\n"
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its writes count as progress")
 def test_run_ends_if_its_agent_spins_with_writes(cluster, tmp_path):
     injected_code = f"""
+        from pinch.common.system import watchdog
+
         def spin_with_writes(*arguments):
             descriptor = os.open({str(tmp_path / "spinning")!r}, os.O_WRONLY | os.O_CREAT)
             while True:
                 os.pwrite(descriptor, b"1", 0)
 
-        spin_meter.TICKS_PER_SECOND, ReadTracker.add_miss = 5, spin_with_writes
+        watchdog.LOOP_CPU_TIMEOUT_SECONDS, ReadTracker.add_miss = 3, spin_with_writes
     """
     analysis = start_analysis(cluster, tmp_path, injected_code)
     wait_until((tmp_path / "spinning").exists)
     agent = analysis.get_children()[0]
     try:
-        analysis.process.wait(8)  # The shortened timeout is 1.5 s of CPU time.
+        analysis.process.wait(TIMEOUT_SECONDS)
     finally:
         if agent.is_running():
             agent.kill()
         analysis.finish(69)
+
+
+def test_agent_that_computes_between_returns_to_its_loop_survives(cluster, tmp_path):
+    """It computes for twice the timeout."""
+    injected_code = """
+        from asyncio import get_running_loop
+        from pinch.common.system import watchdog
+
+        def compute_first(*arguments, add_miss=ReadTracker.add_miss):
+            sum(range(10**5))
+            function = compute_first if time.process_time() < 6 else add_miss
+            get_running_loop().call_later(0.001, function, *arguments)
+
+        watchdog.LOOP_CPU_TIMEOUT_SECONDS, ReadTracker.add_miss = 3, compute_first
+    """
+    assert start_analysis(cluster, tmp_path, injected_code).finish().stdout == "10000\n"

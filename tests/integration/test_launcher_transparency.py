@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import pty
+import select
 import shlex
 import signal
 import subprocess
@@ -13,8 +14,8 @@ import termios
 
 import pytest
 
-from pinch.common.system.procfs import read_thread_state
 from tests.support.cluster import PINCH_COMMAND
+from tests.support.jobs import PINCH, run_job
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -66,14 +67,13 @@ def test_terminal_signal_reaches_the_analysis(cluster, label, tmp_path, number, 
         assert launcher.wait(TIMEOUT_SECONDS) == number + 10
 
 
-@pytest.mark.parametrize("option", ["", "--foreground"])
-def test_command_in_its_own_process_group_reads_no_error_from_the_terminal(cluster, label, tmp_path, option):
-    """As below any wrapper, it is in the background, so its read stops it."""
+@contextlib.contextmanager
+def start_job_control_shell(cluster, script):
+    """Yield the shell, and the other end of its terminal."""
     terminal, process_end = pty.openpty()
-    analysis = f"timeout {option} 1d sh -c 'echo $$; read answer; echo \"[$answer]\"'"
     with (
         subprocess.Popen(
-            ["bash", "-mc", f"{shlex.join(PINCH_COMMAND)} run {label} -- {analysis}; true"],
+            ["timeout", "--foreground", "-sHUP", str(TIMEOUT_SECONDS), "bash", "-mc", script],
             env=cluster.environment,
             stdin=process_end,
             stdout=subprocess.PIPE,
@@ -84,13 +84,62 @@ def test_command_in_its_own_process_group_reads_no_error_from_the_terminal(clust
         open(terminal, "wb", buffering=0) as keyboard,
     ):
         os.close(process_end)
-        pid = int(shell.stdout.readline())
+        yield shell, keyboard
+
+
+@pytest.mark.parametrize("option", ["", "--foreground"])
+def test_command_in_its_own_process_group_reads_the_terminal(cluster, label, option):
+    analysis = f"timeout {option} {TIMEOUT_SECONDS} sh -c 'echo; read answer; echo \"[$answer]\"'"
+    with start_job_control_shell(cluster, f"{PINCH} run {label} -- {analysis}; echo $?") as (shell, keyboard):
+        shell.stdout.readline()
         keyboard.write(b"yes\n")
-        if not option:
-            wait_until(lambda: read_thread_state(pid) in (b"T", b""))
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
-        assert shell.communicate(timeout=TIMEOUT_SECONDS)[0] == (b"[yes]\n" if option else b"")
+        assert shell.communicate(timeout=TIMEOUT_SECONDS)[0] == b"[yes]\n0\n"
+
+
+@pytest.mark.parametrize("prefix", ["", f"timeout {TIMEOUT_SECONDS}"])
+def test_stopped_command_returns_the_prompt_and_continues(cluster, label, prefix):
+    """The first stop is the command's own, and the second follows Ctrl-Z."""
+    script = f"kill -STOP {'0' if prefix else '$$'}; read first; echo $first; read second; echo $second"
+    job = f"{PINCH} run {label} -- {prefix} sh -c '{script}'"
+    script = f"{job}; echo stopped; fg > /dev/null; echo stopped; fg > /dev/null; echo $?"
+    with start_job_control_shell(cluster, script) as (shell, keyboard):
+        for keys, expected in ((b"", b"stopped"), (b"a\n", b"a"), (b"\x1a", b"stopped"), (b"b\n", b"b")):
+            keyboard.write(keys)
+            assert select.select([shell.stdout], [], [], TIMEOUT_SECONDS)[0]
+            assert shell.stdout.readline().strip() == expected
+        assert shell.stdout.read() == b"0\n"
+
+
+def test_caller_sees_the_streams_that_the_analysis_closes(cluster, label, tmp_path):
+    os.mkfifo(tmp_path / "resume")
+    command = [*PINCH_COMMAND, "run", label, "sh", "-c", f"exec <&- >&-; read line < {tmp_path}/resume"]
+    pipes = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+    with subprocess.Popen(command, env=cluster.environment, bufsize=0, **pipes) as process:
+        try:
+            assert select.select([process.stdout], [], [], TIMEOUT_SECONDS)[0] and not process.stdout.read()
+            with pytest.raises(BrokenPipeError):
+                process.stdin.write(b"1")
+        finally:
+            (tmp_path / "resume").write_text("\n")
+    assert process.returncode == 0
+
+
+def test_report_follows_a_closed_standard_output(cluster, label):
+    result = cluster.run_pinch("run", label, "--report", "-", "sh", "-c", "exec >&-; sleep 1")
+    assert json.loads(result.stdout)["exit_status"] == 0
+
+
+def test_end_of_standard_output_follows_the_outcome(cluster, label, tmp_path):
+    run = f"{PINCH} run {label} --report {tmp_path}/report true"
+    subprocess.run(
+        f"{run} | (cat; test -s {tmp_path}/report)", shell=True, env=cluster.environment, check=True
+    )
+
+
+def test_interrupt_ends_the_shell_script_of_a_user(cluster, label, on_node, job_directory):
+    script = f"""setsid --wait env --default-signal=INT bash -c "
+        pinch run {label} -- sh -c 'kill -INT 0'; echo continued" || true"""
+    assert run_job(cluster, on_node, job_directory, "user", script).stdout == ""
 
 
 def test_inherited_alarm_reaches_the_analysis(cluster, label, tmp_path):

@@ -1,10 +1,13 @@
 """A run inside a run sees the enclosing run's mounts, and fails with it."""
 
 import json
+import subprocess
 
+import psutil
 import pytest
 
 from tests.support.jobs import PINCH, USER_WITHOUT_NAMESPACES, USERS_WITH_NAMESPACES, run_job, start_shell
+from tests.support.waiting import TIMEOUT_SECONDS
 
 ALL_USERS = [*USERS_WITH_NAMESPACES, USER_WITHOUT_NAMESPACES]
 
@@ -113,3 +116,40 @@ def test_inner_run_leaves_no_log_open_in_the_enclosing_mount(cluster, run_outer,
     other = cluster.publish_files({"value": b"other\n"}).label
     assert "killed" not in run_outer("root", f"pinch run {other} true 2> $PINCH_DATA/log").stderr
     assert other in (job_directory / "outer/log").read_text()
+
+
+@pytest.mark.parametrize("user", ["root", USER_WITHOUT_NAMESPACES])
+def test_run_of_the_same_version_uses_the_enclosing_mount_path(
+    cluster, label, run_outer, job_directory, user
+):
+    other = cluster.publish_files({"value": b"other\n"}).label
+    script = f"""echo outer > $PINCH_DATA/value
+        pinch run {other} -- pinch run {label} -- sh -c 'cp $PINCH_DATA/value $PINCH_DATA/result'
+        env -u PINCH_AGENT -u PINCH_VERSION -u PINCH_RUNS pinch run {label} -- cat {{data}}/result
+        pinch run {label} --output-directory inner -- pinch run {label} -- sh -c 'cat $PINCH_DATA/value'"""
+    assert run_outer(user, script, "--mount-path data --allow-setuid").stdout.split() == ["outer", "one"]
+    assert (job_directory / "outer/result").read_text() == "outer\n"
+
+
+@pytest.mark.parametrize("user", USERS_WITH_NAMESPACES)
+def test_enclosing_version_is_read_only_under_the_option_with(cluster, label, run_outer, user):
+    other, path = cluster.publish_files({"value": b"other\n"}).label, f"{{data:{label.partition('@')[0]}}}"
+    script = f"""pinch run {other} --with {label} -- sh -c 'cat {path}/value; ! touch {path}/new'
+        echo outer > $PINCH_DATA/value; ls $PINCH_DATA"""
+    result = run_outer(user, script)
+    assert result.stdout.split() == ["one", "value"] and "Read-only file system" in result.stderr
+
+
+def test_kill_of_an_inner_run_that_writes_to_its_own_mount_does_not_hang(cluster, label, tmp_path):
+    other = cluster.publish_files({"value": b"other\n"}).label
+    script = f"""cd {tmp_path}; mkfifo started
+        {PINCH} run {other} -- sh -c 'exec 3> $PINCH_DATA/log; echo > started; exec sleep infinity' &
+        cat started"""
+    analysis, _ = start_shell(cluster, label, tmp_path, script, ["--background-timeout", "0"])
+    try:
+        analysis.process.wait(TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired:
+        for process in psutil.Process(analysis.process.pid).children(recursive=True):
+            process.kill()
+        raise
+    assert analysis.process.returncode == 74

@@ -131,3 +131,12 @@ def test_publish_refuses_a_failed_runs_files_until_they_are_adopted(cluster, ver
     cluster.run_pinch("output", "adopt", directory)
     cluster.run_pinch("publish", directory, name)
     assert cluster.read_files(name) == {"d/a": b"partial\n"}
+
+
+def test_analysis_can_lock_the_directory_that_other_commands_cannot_use(cluster, version, tmp_path):
+    directory, pinch = tmp_path / "results", shlex.join(PINCH_COMMAND)
+    script = f"""flock --nonblock . true
+        {pinch} export {version.label} {directory} || echo $?
+        cd /; {pinch} run {version.label} --output-directory {directory} true || echo $?"""
+    result = run_shell(cluster, version, directory, script, True)
+    assert (result.returncode, result.stdout) == (0, "2\n2\n"), result.stderr

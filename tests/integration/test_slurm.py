@@ -239,3 +239,14 @@ def test_worked_example_of_a_study(slurm, cluster, recordings, tmp_path):
             for path in source.iterdir()
         }
     shutil.rmtree(source)
+
+
+def test_step_that_the_run_has_started_ends_with_it(cluster, slurm, tmp_path):
+    label = cluster.publish_files({"value": b"1"}).label
+    (tmp_path / "step.sh").write_text("exec 3> $PINCH_RESULTS/rows; echo $$ > step.pid; exec sleep 600")
+    script = f"""#!/bin/sh
+        pinch run {label} --kill-background --results-directory results -- sh -c \\
+            'srun --overlap -n1 sh step.sh & until [ -s step.pid ]; do sleep 0.05; done'
+        echo $? > status; test ! -e /proc/$(cat step.pid)"""
+    assert slurm.wait_for_job(slurm.submit_job(script, tmp_path)) == ("COMPLETED", "0:0")
+    assert (tmp_path / "status").read_text() == "74\n"

@@ -111,6 +111,7 @@ def run_job(cluster, on_node, directory, user, script, **variables):
     prefix = {
         "root": [],
         "user": create_user_prefix(has_user_namespaces=True),
+        "user with a capability": create_user_prefix(has_user_namespaces=True, capability="wake_alarm"),
         "root of a user namespace": [*create_user_prefix(has_user_namespaces=True), "unshare", "-Ur"],
         USER_WITHOUT_NAMESPACES: create_user_prefix(has_user_namespaces=False),
     }[user]

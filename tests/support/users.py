@@ -13,7 +13,7 @@ AS_NOBODY = [
 ]
 
 
-def create_user_prefix(has_user_namespaces):
+def create_user_prefix(has_user_namespaces, capability=None):
     """Drop all privileges, in a mount namespace in which any user can reach the interpreter and checkout."""
     paths = [Path(path).resolve() for path in (sys.executable, sys.prefix, __file__)]
     closed_directories = {item for path in paths for item in path.parents if not item.stat().st_mode & 1}
@@ -22,7 +22,8 @@ def create_user_prefix(has_user_namespaces):
         lines.append(f"mkdir -m 755 /mnt/{index}")
         lines.append(f"mount -t overlay -o lowerdir=/mnt/{index}:{directory} none {directory}")
     user_id = USER_ID if has_user_namespaces else NOBODY_ID  # fusermount3 needs a passwd entry.
-    command = f'setpriv --reuid={user_id} --regid={user_id} --clear-groups "$@"'
+    options = f"--inh-caps=+{capability} --ambient-caps=+{capability}" if capability else ""
+    command = f'setpriv --reuid={user_id} --regid={user_id} --clear-groups {options} "$@"'
     if not has_user_namespaces:  # The kernel refuses them in a chroot.
         lines += ["mkdir /mnt/root", "mount --rbind / /mnt/root"]
         command = f'unshare --root=/mnt/root --wd="$PWD" {command}'

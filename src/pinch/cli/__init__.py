@@ -47,15 +47,20 @@ def enable_gil() -> None:
         os.execve(sys.executable, [sys.executable, "-Xgil=1", *sys.orig_argv[1:]], environment)
 
 
-def is_parent_shell() -> bool:
+def is_shell(program: str) -> bool:
     """A shell continues its script after Ctrl-C unless its child dies by SIGINT, which it reports as 130.
 
     Other callers would see a signal instead of the documented status.
     """
-    from pinch.common.system.procfs import read_process_link
     from pinch.worker.mount.processes import SHELL_NAMES
 
-    return os.path.basename(read_process_link(os.getppid(), "exe")) in SHELL_NAMES
+    return os.path.basename(program) in SHELL_NAMES
+
+
+def is_parent_shell() -> bool:
+    from pinch.common.system.procfs import read_process_link
+
+    return is_shell(read_process_link(os.getppid(), "exe"))
 
 
 def start_run() -> None:

@@ -7,10 +7,11 @@ import signal
 import time
 from typing import BinaryIO, NoReturn
 
-from pinch.cli import fail_enclosing_run, is_parent_shell
+from pinch.cli import fail_enclosing_run, is_shell
 from pinch.cli._run_report import RunReporter
 from pinch.common.config import convert_client_file
 from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.system.procfs import read_process_link
 from pinch.model.names import parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.earlier_runs import describe_inputs
@@ -47,6 +48,7 @@ def run_command(
 ) -> NoReturn:
     """Exit the process, or raise PinchError. The parameters are those of OPTIONS."""
     started_at, run_id = time.time() - time.process_time(), create_run_id()  # Before the imports.
+    parent_program = read_process_link(os.getppid(), "exe")  # A user namespace will hide it.
     task, reporter = None, RunReporter(report_file, analysis, started_at, run_id)
     try:
         options = RunOptions(
@@ -101,7 +103,7 @@ def run_command(
     if report.status == "unavailable":
         fail_enclosing_run(UnavailableError(f"a nested run has failed: {report.failure}"))
     reporter.add_to_history()
-    if (is_ended_by_terminal or report.exit_status == 128 + signal.SIGINT) and is_parent_shell():
+    if (is_ended_by_terminal or report.exit_status == 128 + signal.SIGINT) and is_shell(parent_program):
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
         signal.raise_signal(signal.SIGINT)

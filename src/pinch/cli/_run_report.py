@@ -1,6 +1,7 @@
 """The file of `pinch run --report`, and the run's entry in the history."""
 
 import contextlib
+import fcntl
 import os
 import time
 from collections.abc import Sequence
@@ -18,7 +19,9 @@ class RunReporter:
 
     def __init__(self, file: BinaryIO | None, command: Sequence[str], started_at: float, run_id: str) -> None:
         self.analysis_ended_at = 0.0  # Unix time, or 0 if it has not started.
-        self._file = file
+        self._name = file and file.name
+        # The launcher may close its standard output before the run ends.
+        self._descriptor = fcntl.fcntl(file.fileno(), fcntl.F_DUPFD_CLOEXEC, 3) if file else None
         self._run = command, started_at, run_id
         self._written_bytes = 0
 
@@ -30,7 +33,7 @@ class RunReporter:
             report.exit_seconds = time.time() - self.analysis_ended_at
             report.cpu_seconds["launcher"] = time.process_time()
         self._last_run = describe_run(report, *self._run)
-        if self._file is None:
+        if self._descriptor is None:
             return None
         return self._replace_content(msgspec.json.format(msgspec.json.encode(self._last_run)) + b"\n")
 
@@ -39,17 +42,17 @@ class RunReporter:
         add_run(self._last_run)
 
     def _replace_content(self, content: bytes) -> str | None:
-        if (file := self._file) is None:
+        if (descriptor := self._descriptor) is None:
             return None
         if self._written_bytes:
             with contextlib.suppress(OSError):  # It is no regular file.
-                os.ftruncate(file.fileno(), os.lseek(file.fileno(), -self._written_bytes, os.SEEK_CUR))
+                os.ftruncate(descriptor, os.lseek(descriptor, -self._written_bytes, os.SEEK_CUR))
         try:
-            with open(file.fileno(), "wb", closefd=False) as output:  # `file` would flush again at exit.
+            with open(descriptor, "wb", closefd=False) as output:
                 output.write(content)
         except OSError as error:
-            self._file = None
-            print_notice(failure := f"cannot write the report {file.name}: {error.strerror}")
+            self._descriptor = None
+            print_notice(failure := f"cannot write the report {self._name}: {error.strerror}")
             return failure.encode(errors="backslashreplace").decode()
         self._written_bytes = len(content)
         return None

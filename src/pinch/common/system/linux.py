@@ -24,6 +24,9 @@ _CAP_SETGID, _CAP_SETUID = 6, 7
 # The same on every architecture that Python supports, except MIPS.
 _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
 _SYS_SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
+_SYS_STATX = {"x86_64": 332, "aarch64": 291, "riscv64": 291, "ppc64le": 383, "s390x": 379}
+_AT_FDCWD, _AT_SYMLINK_NOFOLLOW, _AT_STATX_DONT_SYNC, _STATX_TYPE_AND_INODE = -100, 0x100, 0x4000, 0x101
+_STATX = struct.Struct("=28xH2xQ96xII")  # mode, inode, and the device's major and minor number
 # size, policy, flags, nice, priority, runtime in nanoseconds, deadline, period
 _SCHED_ATTR = struct.Struct("IIQiIQQQ")
 _SCHED_FLAG_RESET_ON_FORK = 1
@@ -116,6 +119,21 @@ def mount_file_system(
 
 def unshare_namespaces(flags: int) -> None:
     call_libc("unshare", flags)
+
+
+def join_namespace(descriptor: int) -> None:
+    call_libc("setns", descriptor, 0)
+
+
+def read_file_identity(path: str, follows_symlink: bool) -> tuple[int, int, int]:
+    """Return the file's type, device and inode. Unlike `stat`, this does not wait for a FUSE server."""
+    import ctypes
+
+    flags = _AT_STATX_DONT_SYNC | _AT_SYMLINK_NOFOLLOW * (not follows_symlink)
+    buffer, number = ctypes.create_string_buffer(256), _SYS_STATX.get(os.uname().machine, -1)
+    call_libc("syscall", number, _AT_FDCWD, os.fsencode(path), flags, _STATX_TYPE_AND_INODE, buffer)
+    mode, inode, major, minor = _STATX.unpack_from(buffer)
+    return mode & 0o170000, os.makedev(major, minor), inode
 
 
 def protect_mapping(mapping: mmap.mmap) -> None:

@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import os
-import struct
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
@@ -12,8 +11,8 @@ from pinch.common.system.files import lock_directory, sync_path
 from pinch.common.system.synchronizer import Synchronizer
 from pinch.common.transport.status import ConflictError
 from pinch.tools.datasets.directory import convert_os_errors
+from pinch.worker.outputs.locks import call_range_lock, check_results_mark
 
-FLOCK_STRUCT = struct.Struct("hhqqi4x")
 # The offsets of the byte-range locks on a directory.
 DESTINATION_OFFSET = 0
 ANCESTOR_OFFSET = 1
@@ -62,6 +61,11 @@ def lock_destination(destination: bytes, is_recursive: bool) -> Iterator[bool]:
             _remove_empty_directories(created_directories)
             raise
         stack.enter_context(lock_directory(path))
+        stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY))
+        try:
+            check_results_mark(descriptor)
+        except BlockingIOError:
+            raise UsageError(f"another pinch process is using {path}") from None
         if is_recursive:
             _lock_offset(stack, path, DESTINATION_OFFSET, ANCESTOR_OFFSET)
         try:
@@ -82,12 +86,6 @@ def _lock_offset(stack: contextlib.ExitStack, directory: Path, own_offset: int, 
         descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
         stack.callback(os.close, descriptor)
         # A directory takes only read locks, so each export sets its own and then tests the other's.
-        _call_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, own_offset)
-        if _call_lock(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, other_offset) != fcntl.F_UNLCK:
+        call_range_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, own_offset)
+        if call_range_lock(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, other_offset) != fcntl.F_UNLCK:
             raise UsageError(f"another export is writing in {directory}")
-
-
-def _call_lock(descriptor: int, command: int, lock_type: int, offset: int) -> int:
-    """Return the type of the lock in the result."""
-    result = fcntl.fcntl(descriptor, command, FLOCK_STRUCT.pack(lock_type, os.SEEK_SET, offset, 1, 0))
-    return int(FLOCK_STRUCT.unpack(result)[0])

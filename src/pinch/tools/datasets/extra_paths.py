@@ -17,6 +17,7 @@ from pinch.tools.publisher.bookkeeping import (
 )
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.path_filter import is_git_repository
+from pinch.worker.outputs.locks import check_results_mark
 from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 
 
@@ -86,11 +87,12 @@ def _describe_state(local_path: bytes) -> tuple[bytes, str] | None:
 
 
 def _is_locked_directory(local_path: bytes) -> bool:
-    """A run locks its results directory in this way."""
+    """A run locks its directories in these ways."""
     try:
         descriptor = os.open(local_path, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            check_results_mark(descriptor)
         finally:
             os.close(descriptor)
     except OSError as error:

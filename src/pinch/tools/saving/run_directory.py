@@ -16,6 +16,7 @@ from pinch.common.errors import UsageError
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS
 from pinch.tools.publisher.provenance import WriterRun
 from pinch.worker.outputs.adoption import summarize_writer
+from pinch.worker.outputs.locks import check_results_mark
 from pinch.worker.outputs.record import (
     OUTPUT_RECORD_NAME,
     RESULTS_RECORD_NAME,
@@ -58,6 +59,7 @@ def open_run_directory(
             for lock_path in filter(os.path.exists, [path, f"{path}/{STATE_DIRECTORY_NAME}/lock"]):
                 stack.callback(os.close, descriptor := os.open(lock_path, os.O_RDONLY))
                 lock_descriptor(descriptor, fcntl.LOCK_SH)
+                check_results_mark(descriptor)
             directory = _load_directory(path, report, accepts_unrecorded)
         except BlockingIOError:
             raise UsageError(f"cannot save {path}: it is in use by a run or mount") from None

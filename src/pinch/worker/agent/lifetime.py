@@ -17,6 +17,7 @@ from pinch.common.errors import PinchError
 from pinch.common.system.executor import FallbackExecutor
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import wait_for_exit
+from pinch.common.system.watchdog import start_loop_watchdog
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.announcement import find_certain_admission, send_announcement
 from pinch.worker.agent.early_connection import EarlyConnection
@@ -56,6 +57,7 @@ def run_agent(
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     loop = uvloop.new_event_loop()
+    start_loop_watchdog(loop)
     loop.set_exception_handler(exit_on_exception)
     loop.set_default_executor(FallbackExecutor())
     marker_path = launch.script.marker_path if launch.script else None

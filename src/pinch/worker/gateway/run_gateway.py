@@ -12,6 +12,7 @@ import socket
 import uvloop
 
 from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.system.watchdog import start_loop_watchdog
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway.abandonment import get_call_id
 from pinch.worker.gateway.connections import find_client_uid
@@ -97,4 +98,5 @@ def serve_run(
     except PinchError:
         os._exit(os.EX_UNAVAILABLE)
     gateway = RunGateway(reader, endpoint, has_s3)
-    uvloop.new_event_loop().run_until_complete(gateway.serve_until_end(listener, owner_descriptor))
+    start_loop_watchdog(loop := uvloop.new_event_loop())
+    loop.run_until_complete(gateway.serve_until_end(listener, owner_descriptor))

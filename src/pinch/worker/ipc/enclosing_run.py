@@ -41,6 +41,8 @@ class LauncherStatus(msgspec.Struct):
     is_running: bool = False  # The analysis has not ended, so the agent must answer.
     input_versions: dict[str, str] = {}  # The manifest digest of each mounted version, by label.
     changed_directory: str | None = None  # The run's {data}, if that differs from the version.
+    mount_paths: dict[str, bytes] = {}  # By label, of the mounts that it serves on a --mount-path.
+    launcher_pid: int = 0
 
 
 class PinnedReference(NamedTuple):

@@ -1,7 +1,10 @@
 """The locks that give an output directory to one mount or command at a time."""
 
+import contextlib
+import errno
 import fcntl
 import os
+import struct
 import time
 
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
@@ -9,6 +12,31 @@ from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
 LOCK_NAME = f"{STATE_DIRECTORY_NAME}/lock"
 LOCK_TIMEOUT_SECONDS = 2  # The mount server of a killed run holds the lock until it has saved its changes.
 LOCK_POLL_SECONDS = 0.02
+FLOCK_STRUCT = struct.Struct("hhqqi4x")
+RESULTS_OFFSET = 2  # Of the byte-range lock on a results directory. Exports use the lower ones.
+
+
+def call_range_lock(descriptor: int, command: int, lock_type: int, offset: int) -> int:
+    """Return the type of the lock in the result."""
+    result = fcntl.fcntl(descriptor, command, FLOCK_STRUCT.pack(lock_type, os.SEEK_SET, offset, 1, 0))
+    return int(FLOCK_STRUCT.unpack(result)[0])
+
+
+def mark_results_directory(descriptor: int) -> None:
+    """Replace its `flock`, which the analysis may need, by a byte-range lock. Raises BlockingIOError."""
+    check_results_mark(descriptor)
+    with contextlib.suppress(OSError):  # The file system has no such locks.
+        call_range_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, RESULTS_OFFSET)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+
+def check_results_mark(descriptor: int) -> None:
+    """Call this with the directory's `flock`. Raise BlockingIOError if it has the results of a live run."""
+    lock_type = fcntl.F_UNLCK
+    with contextlib.suppress(OSError):
+        lock_type = call_range_lock(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, RESULTS_OFFSET)
+    if lock_type != fcntl.F_UNLCK:
+        raise BlockingIOError(errno.EAGAIN, "it is the results directory of a run")
 
 
 def lock_directory(path: str) -> list[int]:
@@ -19,6 +47,7 @@ def lock_directory(path: str) -> list[int]:
         descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            check_results_mark(descriptor)
             return [descriptor, *lock_file(path)]
         except OSError as error:
             os.close(descriptor)

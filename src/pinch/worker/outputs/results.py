@@ -11,6 +11,7 @@ from urllib.parse import quote_from_bytes
 from pinch.common.errors import UsageError
 from pinch.common.system.notices import print_notice
 from pinch.worker.ipc.messages import Report
+from pinch.worker.outputs.locks import mark_results_directory
 from pinch.worker.outputs.record import (
     OUTPUT_RECORD_NAME,
     PENDING_RECORD_NAME,
@@ -106,6 +107,7 @@ class ResultsDirectory:
         os.makedirs(self.path, exist_ok=True)
         self._locks.append(os.open(self.path, os.O_RDONLY | os.O_DIRECTORY))
         lock_descriptor(self._locks[0])
+        mark_results_directory(self._locks[0])
         self._lock_sibling_file()
         names = os.listdir(self.path)
         if other_names := set(names) - {RESULTS_RECORD_NAME, PENDING_RECORD_NAME}:

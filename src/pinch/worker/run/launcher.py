@@ -37,7 +37,7 @@ from pinch.worker.outputs.state import format_adopt_command
 from pinch.worker.run.analysis import Analysis, AnalysisEnd, get_original_environment
 from pinch.worker.run.exit_status import RunFacts, decide_exit_status
 from pinch.worker.run.hang_detector import END_TIMEOUT_SECONDS, HangDetector
-from pinch.worker.run.mounts import RunMounts
+from pinch.worker.run.mounts import RunMounts, escape_text
 from pinch.worker.run.notifier import AgentNotifier
 from pinch.worker.run.open_files import OutputFiles
 from pinch.worker.run.outcome import ReportFile, StudyTask, commit_outcome
@@ -144,6 +144,7 @@ class Launcher:
     def _expand_command(self) -> list[str]:
         names = set(self._plan.template.list_placeholders())
         values = {name: create_safe_path(value) for name, value in self._values.items() if name in names}
+        self._safe_values = dict(values)
         if gateway := self._gateway:
             values |= {"http": gateway.endpoint.http_url, "s3": gateway.endpoint.s3_url}
         return self._plan.template.expand_placeholders(values)
@@ -172,7 +173,9 @@ class Launcher:
             environment,
             self._address,
             self._plan.background_timeout_seconds,
-            OutputFiles(directories, self._results.path),
+            OutputFiles(
+                directories, self._results.path, self._safe_values.get("results", self._results.path)
+            ),
             is_task=bool(self._settings.path_log),
         )
 
@@ -213,7 +216,14 @@ class Launcher:
             failure = self._mounts.find_failure() or self._mounts.find_outside_use()
             failure = failure or self._find_inner_run_loss(is_final=False)
             inputs = (self._results.earlier_inputs or {}) | self._inputs
-            status = LauncherStatus(failure, True, inputs, self._mounts.get_changed_directory())
+            status = LauncherStatus(
+                failure and escape_text(failure),
+                True,
+                inputs,
+                self._mounts.get_changed_directory(),
+                self._mounts.mount_paths,
+                os.getpid(),
+            )
             answer_requests(connections, status)
 
     def answer_last_requests(self, report: Report) -> None:
@@ -276,7 +286,7 @@ class Launcher:
             if advice := describe_adoption(report):
                 report.failure = f"{report.failure}. {advice}"
         if report.failure:  # A path may have surrogates, which JSON and MessagePack cannot hold.
-            report.failure = report.failure.encode(errors="backslashreplace").decode()
+            report.failure = escape_text(report.failure)
         return report
 
     def commit_outcome(self, report: Report, task: StudyTask | None, report_file: ReportFile) -> None:

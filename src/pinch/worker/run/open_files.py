@@ -1,12 +1,17 @@
-"""Finds a file of a run's output that a process has open for writing."""
+"""Finds a file of a run's output that a process has open for writing.
+
+The run's processes may be stopped, and one may be a FUSE server, so nothing here waits for such a server.
+"""
 
 import contextlib
 import functools
 import os
+import re
 import stat
 from collections.abc import Iterator
 
-from pinch.common.system.procfs import read_descriptor_flags
+from pinch.common.system.linux import read_file_identity
+from pinch.common.system.procfs import read_descriptor_flags, read_process_file
 from pinch.worker.mount.mountpoint import list_mounts
 
 
@@ -20,12 +25,12 @@ def iterate_written_files(pid: int) -> Iterator[tuple[str, int, int]]:
             path = os.readlink(link)
             if path.startswith("/") and read_descriptor_flags(thread_id, int(name)) & os.O_ACCMODE:
                 try:
-                    status = os.stat(link)
+                    file_type, device, inode = read_file_identity(link, follows_symlink=True)
                 except OSError:  # Its file system has failed.
                     yield path, 0, 0
                 else:
-                    if stat.S_ISREG(status.st_mode):
-                        yield path, status.st_dev, status.st_ino
+                    if stat.S_ISREG(file_type):
+                        yield path, device, inode
     with open(f"/proc/{thread_id}/maps", "rb") as file:
         for fields in (line.rstrip(b"\n").split(maxsplit=5) for line in file):
             if len(fields) == 6 and fields[1][1::2] == b"ws":  # Writable and shared.
@@ -36,9 +41,16 @@ def iterate_written_files(pid: int) -> Iterator[tuple[str, int, int]]:
 class OutputFiles:
     """A container can have them under another path, so they are recognized by device and inode too."""
 
-    def __init__(self, mount_directories: list[str], results_directory: str) -> None:
+    def __init__(
+        self, mount_directories: list[str], results_directory: str, results_placeholder: str
+    ) -> None:
         self._mount_directories = mount_directories
         self._results_directory = results_directory
+        self._results_paths = {results_directory, results_placeholder}
+
+    def has_results_argument(self, pid: int) -> bool:
+        arguments = os.fsdecode(read_process_file(pid, "cmdline"))
+        return any(re.search(rf"{re.escape(path)}(?![\w.-])", arguments) for path in self._results_paths)
 
     def clear_cache(self) -> None:
         """Call this if the run may have created files since the last `find_written_file`."""
@@ -60,10 +72,15 @@ class OutputFiles:
 
     @functools.cached_property
     def _results(self) -> set[tuple[int, int]]:
-        files = set()
-        for directory, _, names in os.walk(self._results_directory):
-            for name in names:
-                with contextlib.suppress(OSError):
-                    status = os.lstat(f"{directory}/{name}")
-                    files.add((status.st_dev, status.st_ino))
+        """The search enters no mount below the directory."""
+        files: set[tuple[int, int]] = set()
+        paths, root_device = [self._results_directory], None
+        while paths:
+            with contextlib.suppress(OSError):
+                file_type, device, inode = read_file_identity(path := paths.pop(), follows_symlink=False)
+                root_device = root_device or device
+                if stat.S_ISREG(file_type):
+                    files.add((device, inode))
+                elif stat.S_ISDIR(file_type) and device == root_device:
+                    paths += (f"{path}/{name}" for name in os.listdir(path))
         return files

@@ -18,6 +18,9 @@ from pinch.worker.ipc.messages import KilledProcess
 STOP_TIMEOUT_SECONDS = 1  # A process in an uninterruptible system call stops only after it.
 POLL_SECONDS = 0.001
 MAX_NAMED_COUNT = 20
+# Its tasks are no descendants. It kills them at SIGTERM and then exits, whereas SIGKILL would leave them.
+STEP_LAUNCHER_NAME = "srun"
+STEP_END_TIMEOUT_SECONDS = 10
 
 
 def check_procfs() -> None:
@@ -64,6 +67,17 @@ def stop_trees(root_pids: list[int]) -> list[int]:
     return pids
 
 
+def end_job_steps(pids: list[int]) -> None:
+    """Let each STEP_LAUNCHER_NAME among these stopped processes end its tasks."""
+    launcher_pids = [pid for pid in pids if get_process_name(pid) == STEP_LAUNCHER_NAME]
+    for pid in launcher_pids:
+        send_signal(pid, signal.SIGTERM)
+        send_signal(pid, signal.SIGCONT)
+    deadline = time.monotonic() + STEP_END_TIMEOUT_SECONDS
+    while time.monotonic() < deadline and any(read_process_status(pid).is_running for pid in launcher_pids):
+        time.sleep(10 * POLL_SECONDS)
+
+
 def kill_children(
     excluded_pids: set[int],
     inspect_process: Callable[[int], KilledProcess],
@@ -80,6 +94,7 @@ def kill_children(
         for pid in pids:
             if pid not in processes and read_process_status(pid).is_running:
                 processes[pid] = inspect_process(pid)
+        end_job_steps(pids)
         for pid in reversed(pids):  # A parent's death would continue its orphaned process groups.
             if not send_signal(pid, signal.SIGKILL) and pid in processes:
                 processes[pid].has_survived = True
