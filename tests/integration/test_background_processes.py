@@ -265,7 +265,10 @@ WRITERS = {
 
 @pytest.mark.parametrize("writer", WRITERS)
 @pytest.mark.parametrize("directory", ["$PINCH_DATA", "$PINCH_RESULTS"])
-@pytest.mark.parametrize("start, options", [(JOB_STARTS[0], ["--kill-background"]), (DAEMON_STARTS[0], [])])
+@pytest.mark.parametrize(
+    "start, options",
+    [(JOB_STARTS[0], ["--kill-background"]), (DAEMON_STARTS[0], ["--background-timeout", "0.3"])],
+)
 def test_kill_of_a_writer_always_fails_the_run(cluster, label, start_job, writer, directory, start, options):
     options = [*options, "--results-directory", "results"]
     analysis, pid = start_job(start, options, WRITERS[writer].replace("DIRECTORY", directory))
@@ -426,7 +429,7 @@ def test_each_kind_of_user_gets_the_same_statuses(cluster, label, on_node, job_d
         run --background-timeout inf -- sh -c '(sleep 0.3; cp {{data}}/value {{data}}/late) &'
         run --background-timeout 0 -- sh -c 'sleep infinity &'
         run -- sh -c "$daemon & cat started > pids"
-        run -- sh -c "$daemon > {{data}}/log & cat started >> pids"
+        run --background-timeout 0.3 -- sh -c "$daemon > {{data}}/log & cat started >> pids"
         cat output/late; ls output; for pid in $(cat pids); do test ! -e /proc/$pid; done"""
     output = run_job(cluster, on_node, job_directory, user, script).stdout
     assert output.split() == ["0", "74", "0", "74", "one", "late"]
@@ -437,7 +440,7 @@ def test_daemon_that_hides_its_files_fails_the_run(cluster, label, on_node, job_
     code = "import ctypes, os, signal; os.setsid(); ctypes.CDLL(None).prctl(4, ctypes.c_ulong(0)); "
     code += "open('started', 'w').close(); signal.pause()"
     script = f"""mkfifo started; export code={shlex.quote(code)}
-        pinch run {label} -- sh -c 'python -c "$code" & cat started' || echo $?"""
+        pinch run {label} --background-timeout 0.3 -- sh -c 'python -c "$code" & cat started' || echo $?"""
     result = run_job(cluster, on_node, job_directory, "user", script)
     assert result.stdout == "74\n" and "hides its open files" in result.stderr
 
