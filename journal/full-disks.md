@@ -28,8 +28,8 @@ Only the last was built. The others fail by argument.
    They still pull chunks with one copy, after a restart, on an audit's request, and every hour.
 4. A publisher that is refused waits for the next placement. It fails if it is refused by an owner that the placement knows to be full.
 
-The migration runs when a holder is dead or draining, a home returns or changes, or the group has more than 4 sources. When it settles, a full
-home stays a source.
+The migration runs when a holder is dead or draining, a home returns or changes, or the group gains a fifth source. When it settles, a full
+home stays a source. [Migrations beside a full node](#migrations-beside-a-full-node) has what is then copied.
 
 ## The argument
 
@@ -78,6 +78,46 @@ On one busy machine, over loopback and on tmpfs.
 | 1 | 2.22, 2.21, 2.48 ms | 2.11, 2.04, 2.02 ms |
 | 2 | 2.97, 2.64, 2.30 ms | 2.12, 2.36, 2.38 ms |
 
+## Migrations beside a full node
+
+The first design deadlocked under each of the runbook's remedies (F499 to F504). It settled a group only when `copy_count` *owners* had all of it, but beside a full
+node the owners are substitutes. They copied whole groups, filled, and made further substitutes. And a node deleted nothing before its pass ended, or after one refusal.
+
+The invariant: if the data fits on the live disks with the reserve, every migration ends, and no step takes a needed copy from a chunk.
+
+Owners now only say where writes go. In a group with a full holder, `model/migration.py` decides for each chunk, from the set of holders that have it:
+
+1. A home with space copies everything. Any other owner copies a chunk only if it lacks a copy, and the first such owner suffices. Dead and draining holders do not count.
+2. Each owner *surveys* the group: it lists all holders, copies its part, and finds the sources without which no chunk loses a copy. It repeats that at growing intervals.
+3. The monitor drops those sources and defers the group, if every counted holder still has the incarnation that it had when it was listed.
+4. A former holder deletes in a queue of its own, each chunk once holders in `copy_count` partitions have hashed it. It sends a chunk only if they have not, and goes on after a refusal.
+5. Among full nodes, a home precedes a substitute as the owner, since only a source can be dropped. A cancelled drain gives the node the groups that it still holds.
+
+Groups without a full holder migrate as before. "Two holders have acknowledged each committed chunk" still holds: the survey has listed it on two that stay, in a union that
+`is_union_complete` accepts, and later writes go to the owners, which stay. A holder deletes nothing, so no listing can miss a chunk that moves.
+
+| Option | Result |
+|---|---|
+| Make the homes the owners during a migration, full or not | One small full disk would fail publishes for the days of a growth. Not built |
+| Settle once the homes have the whole group, as the report suggested | A full home must first copy what bypassed it, and gains space only when another group settles, which needs another full home: a cycle. Not built |
+| Let a source delete each chunk as soon as the homes have it | Needs less free space than a group, but a listing, an audit or a read can then miss a chunk that moves between two of its requests. Not built |
+| Each source attests that it is redundant | A dead one cannot. Not built |
+| **A survey by the owners** | Chosen |
+
+Simulated (`tests/support/disk_simulation.py`, around the real placement, plan and thresholds), with growth, a lost and replaced disk, a cancelled drain and a replaced node, 2 and 3 copies,
+equal and unequal disks, and the thresholds of 400 MiB and 5 TB:
+
+| Nodes; disks filled to | Cases | With a migration that does not end, a missing copy, or a refused publish |
+|---|---|---|
+| 2, 4, 6; 85% and until a publish fails | 160 | 26, in all of which the data needs at least 97.9% of the disks, so it does not fit with the reserve |
+| 3, 5, 16; 70% and 93% | 192 | 3, all at 93% of 400 MiB. The migrations end, but a node that has been full stays so until 8% is free |
+| The 32 cases of the test | 32 | None. 11 fail if owners copy whole groups, with the rest of the design kept |
+
+The simulation has no races, and the real listing and deleting are tested only by `tests/faults/test_full_disks.py`.
+
+What remains: a full home keeps the part of a group that it had copied, at most 4 groups for each node. And two full nodes that each hold chunks of the other's groups do not exchange them until one has space.
+A survey lists every file of its group on each holder, where an ordinary pass compares digests.
+
 ## Starting on a full disk
 
 `identity.json` is written at the first probe that finds space. Until a node has had that file, its absence is no sign of an unmounted disk.
@@ -85,9 +125,7 @@ A node that cannot even create its directories has nothing to serve, so it logs 
 
 ## Costs
 
-- A dead node's group whose other holder is full gets two new owners, and both copy all of it: three copies until the full node has space.
 - Publishing a stored chunk again, in a group of the full node, sends it to the substitute: also three copies.
-- If the nodes with space cannot hold those, the groups stay under-replicated in the status, although the audit finds two copies.
 - A read may first ask a holder that lacks the chunk, which costs a round trip. That answer is a 503, so a lost chunk fails a run only at its stall timeout.
 - A disk that is too small for its share stays full. It needs a drain, more nodes, or placement by capacity.
 

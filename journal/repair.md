@@ -34,7 +34,7 @@ placement only when all owners are reconciled, so a dead node that may hold the 
 
 A source or a new owner also stops being damaged once it has [pulled the chunks that have one copy](bugs/bug-F339-restart-during-migration.md).
 
-**Deleting surplus copies.** A node deletes a chunk of a group that it does not hold only after both owners hash and confirm the
+**Deleting surplus copies.** A node deletes a chunk of a group that it does not hold only after all owners, or [enough other holders](full-disks.md#migrations-beside-a-full-node), hash and confirm the
 chunk in epoch *e*, and only while it is itself in *e*; a lock keeps the epoch from changing during the deletion. A
 node's epoch never decreases, even across restarts, because it begins with a linearizable read. Take the deletion of a
 chunk with the highest epoch. Its two confirmers held the chunk as owners in that epoch and could delete it only in a

@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import random
+import shutil
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -275,6 +276,47 @@ def test_publish_fails_without_two_nodes_with_space_until_nodes_are_added(create
     later_version = cluster.publish_files(LATER_FILES, "study")
     cluster.wait_until_healthy()  # The full nodes have handed half of their groups over.
     assert_versions_are_intact(cluster, [(version, files), (later_version, LATER_FILES)])
+
+
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_added_nodes_relieve_a_cluster_whose_disks_have_filled_in_turn(create_disks, copy_count):
+    cluster = create_disks(*["160m"] * 6)
+    old_names, new_names = cluster.storage_names[:4], cluster.storage_names[4:]
+    for name in new_names:
+        cluster.run_pinch("node", "drain", name)
+    cluster.run_pinch("cluster", "set", "copies", copy_count)
+    cluster.wait_until_healthy()
+    files = create_random_files(3600 // copy_count, 128 << 10, 7)
+    version = cluster.publish_files(files)
+    for name in old_names:
+        fill_disk(cluster, name)
+        wait_for_node_state(cluster, name, "full")
+    for name in new_names:
+        cluster.run_pinch("node", "drain", "--cancel", name)
+    cluster.wait_until_healthy()
+    assert_versions_are_intact(cluster, [(version, files), (cluster.publish_files(FILES), FILES)])
+
+
+def test_cluster_that_a_repair_has_filled_recovers_with_a_new_disk(create_disks):
+    cluster = create_disks(*["200m"] * 4, failure_timeout_seconds=3)
+    files = create_random_files(2600, 128 << 10, 8)
+    version = cluster.publish_files(files)
+    cluster.kill_nodes("storage-0")
+    shutil.rmtree(cluster.get_data_directory("storage-0") / "chunks")
+    cluster.wait_for_status(lambda status: sum(node.state == "full" for node in status.storage_nodes) == 3)
+    cluster.start_node("storage-0")
+    cluster.wait_until_healthy()
+    assert_versions_are_intact(cluster, [(version, files), (cluster.publish_files(FILES), FILES)])
+
+
+def test_third_copies_are_refused_if_they_do_not_fit_after_a_migration(create_disks):
+    cluster = create_disks("200m", "200m", "60m", repair_bytes_per_second=1)
+    cluster.run_pinch("node", "drain", "storage-2")
+    cluster.wait_until_healthy()
+    cluster.publish_files(create_random_files(560, 128 << 10, 9))
+    cluster.run_pinch("node", "drain", "--cancel", "storage-2")
+    result = cluster.run_pinch("cluster", "set", "copies", 3, check=False)
+    assert result.returncode == 2 and "more on the disk of storage-2" in result.stderr
 
 
 def test_metadata_is_restored_beside_a_full_node(create_disks, tmp_path):

@@ -46,7 +46,7 @@ def set_full(placement, indexes, is_full=True):
 
 
 def settle_groups(placement):
-    return update_placement(placement, placement.members, placement.migrating_groups)
+    return update_placement(placement, placement.members, dict.fromkeys(placement.migrating_groups, ()))
 
 
 def count_owned_groups(placement):
@@ -290,7 +290,7 @@ def test_holders_are_kept_until_settled(added_capacity, actions):
             holders = [placement.members[index] for index in group.holders]
             if group.is_deferred:
                 assert all(member.is_live and not member.is_draining for member in holders)
-                assert any(placement.members[index].is_bypassed for index in group.sources)
+                assert group.sources and any(member.is_bypassed for member in holders)
             expected = old.owners if action == "settle" and not old.is_deferred else old.holders
             read_names = {node.name for node in placement.cluster_map.get_read_nodes(digest)}
             assert read_names >= {before.members[index].name for index in expected}

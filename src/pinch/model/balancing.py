@@ -5,12 +5,13 @@ import itertools
 import math
 import random
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from pinch.model.capacity import compute_weights
+from pinch.model.migration import MAX_DEFERRED_SOURCE_COUNT
 from pinch.model.ownership import (
     MAX_GROUP_COUNT,
     MIN_COPY_COUNT,
@@ -26,7 +27,6 @@ MIN_GROUPS_PER_NODE = 8
 PREFERRED_GROUPS_PER_NODE = 16
 MAX_PREFERRED_GROUP_COUNT = 4096
 MAX_TIED_CANDIDATE_COUNT = 8
-MAX_DEFERRED_SOURCE_COUNT = 4  # Limits the placement's size, and the nodes that a reader may have to ask.
 
 
 class _Layout(NamedTuple):
@@ -88,17 +88,22 @@ class _LoadTable:
 
 
 def update_placement(
-    placement: Placement, members: list[Member], settled_groups: Collection[int] = (), copy_count: int = 0
+    placement: Placement,
+    members: list[Member],
+    settled_groups: Mapping[int, Collection[int]] | None = None,
+    copy_count: int = 0,
 ) -> Placement:
     """Return the next epoch's placement.
 
-    `members` extends placement.members, with any states changed. The settled_groups, whose owners have all
-    reconciled, lose their sources, except bypassed homes. A copy_count of 0 keeps the placement's.
+    `members` extends placement.members, with any states changed. Each of settled_groups loses its sources,
+    except the given ones and bypassed homes. A copy_count of 0 keeps the placement's.
     """
     copy_count = copy_count or placement.copy_count
     epoch = placement.epoch + 1
     groups = [
-        _settle_group(group, members) if index in settled_groups else group
+        _settle_group(group, members, settled_groups[index])
+        if settled_groups and index in settled_groups
+        else group
         for index, group in enumerate(placement.groups)
     ]
     if count_failure_domains(members) < MIN_COPY_COUNT:
@@ -113,6 +118,7 @@ def update_placement(
     homes = _assign_homes(layout, candidates, groups)
     # A death or a full disk moves no home, not even one that an earlier release has left unbalanced.
     if _describe_shares(members) != _describe_shares(placement.members) or copy_count < placement.copy_count:
+        _restore_homes(layout, members, groups, homes)
         while _move_homes(layout, candidates, homes):
             pass
     owners = _assign_owners(members, layout, groups, homes, copy_count < placement.copy_count)
@@ -136,9 +142,13 @@ def _is_bypassed_home(index: int, members: list[Member], homes: Collection[int])
     return index in homes and members[index].is_bypassed and members[index].is_live
 
 
-def _settle_group(group: Group, members: list[Member]) -> Group:
+def _settle_group(group: Group, members: list[Member], kept_sources: Collection[int]) -> Group:
     """A full home that deleted its copies would have space, get the group back, and fill again."""
-    sources = tuple(index for index in group.sources if _is_bypassed_home(index, members, group.homes))
+    sources = tuple(
+        index
+        for index in group.sources
+        if index in kept_sources or _is_bypassed_home(index, members, group.homes)
+    )
     return replace(group, sources=sources, is_deferred=bool(sources))
 
 
@@ -146,19 +156,18 @@ def _can_defer_migration(
     previous: Group, members: list[Member], homes: list[int], owners: list[int], sources: tuple[int, ...]
 ) -> bool:
     """Return whether the owners have changed only to bypass nodes (journal/full-disks.md)."""
-    if not (
-        any(members[index].is_bypassed for index in sources)
-        and len(sources) <= MAX_DEFERRED_SOURCE_COUNT
-        and all(members[index].is_live and not members[index].is_draining for index in (*owners, *sources))
-    ):
-        return False
-    if all(
-        _is_bypassed_home(index, members, homes) for index in sources
-    ):  # A migration would release no node.
-        return True
+    holders = [members[index] for index in (*owners, *sources)]
     is_migrating = bool(previous.sources) and not previous.is_deferred
     has_home_returned = any(index in homes and index not in previous.owners for index in owners)
-    return set(homes) == set(previous.homes) and not is_migrating and not has_home_returned
+    return (
+        bool(sources)
+        and any(member.is_bypassed for member in holders)
+        and all(member.is_live and not member.is_draining for member in holders)
+        and len(sources) <= max(MAX_DEFERRED_SOURCE_COUNT, len(previous.sources))
+        and set(homes) == set(previous.homes)
+        and not is_migrating
+        and not has_home_returned
+    )
 
 
 def _reassign_group(
@@ -223,6 +232,27 @@ def _assign_homes(layout: _Layout, candidates: list[int], groups: list[Group]) -
     return homes
 
 
+def _restore_homes(
+    layout: _Layout, members: list[Member], groups: list[Group], homes: list[list[int]]
+) -> None:
+    """Give a node below its share the groups that it still holds, as after the cancellation of a drain."""
+    loads = Counter(index for assignment in homes for index in assignment)
+    for group, assignment in zip(groups, homes, strict=True):
+        for holder in group.holders:
+            if holder in assignment or members[holder].is_draining:
+                continue
+            for donor in assignment:
+                is_new = donor not in group.holders or 0 < group.move_epoch <= group.owners.get(donor, 0)
+                if (
+                    is_new
+                    and (loads[holder] + 1) / layout.weights[holder] < loads[donor] / layout.weights[donor]
+                    and layout.is_compatible(holder, (index for index in assignment if index != donor))
+                ):
+                    assignment[assignment.index(donor)] = holder
+                    loads.update({holder: 1, donor: -1})
+                    break
+
+
 def _move_homes(layout: _Layout, candidates: list[int], homes: list[list[int]]) -> bool:
     """Move groups from the fullest nodes to any that stays less full. Return whether one has moved."""
     table = _LoadTable(layout, candidates, homes)
@@ -276,8 +306,8 @@ def _assign_owners(
             while len(assignment) < owner_count and (selected := table.assign_node(assignment)) is not None:
                 assignment.append(selected)
 
-    # Avoided and then full nodes come last. Of those, a holder precedes a home, which would copy chunks.
-    # A lowered count must release the other holders, though: their copies may be what has filled the disks.
+    # Avoided and then full nodes come last. An avoided holder precedes a home, which would copy chunks. A
+    # full one does not, nor does any after the count is lowered: only a source can release its copies.
     ranks = {index: 2 if members[index].is_full else int(members[index].is_avoided) for index in candidates}
     for rank in sorted(set(ranks.values())):
         indexes = [index for index in candidates if ranks[index] == rank]
@@ -286,7 +316,9 @@ def _assign_owners(
         owner_count = MIN_COPY_COUNT if rank else layout.copy_count
         for assignment, group, group_homes in zip(owners, groups, homes, strict=True):
             preferences = (
-                (*group.holders, *group_homes) if rank and not is_lowered else (*group_homes, *group.holders)
+                (*group.holders, *group_homes)
+                if rank == 1 and not is_lowered
+                else (*group_homes, *group.holders)
             )
             add_owners(assignment, (index for index in preferences if index in eligible), owner_count)
         if can_substitute:

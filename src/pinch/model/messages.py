@@ -77,6 +77,14 @@ class Inventory(msgspec.Struct, frozen=True):
     is_intact: bool = False  # The node has every chunk of the group that it ever acknowledged.
     # For a request that names a dataset: its damaged files, whose sizes are unknown.
     quarantined_digests: list[bytes] = []
+    incarnation: str = ""  # The node's value in `Heartbeat`, from before the listing.
+
+
+class Survey(msgspec.Struct, frozen=True, array_like=True):
+    """An owner has found enough copies of each chunk of a group on its owners and kept_sources."""
+
+    kept_sources: tuple[int, ...]
+    incarnations: dict[int, str]  # Of the holders whose files it has counted, by member index.
 
 
 class Inspection(IntEnum):
@@ -123,6 +131,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     disk_bytes: int = 0  # The size of the data directory's file system.
     capacity_bytes: int | None = None  # As the operator has stated it.
     is_avoided: bool = False  # A publisher's report of the node has not expired.
+    incarnation: str = ""  # It changes whenever the node may have lost a chunk.
+    surveys: dict[int, Survey] = {}  # By group index. They describe the groups as they are in `epoch`.
     repair: RepairStatus | None = None
 
 

@@ -49,6 +49,23 @@ def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: 
     )
 
 
+def find_settled_groups(placement: Placement, heartbeats: dict[str, Heartbeat]) -> dict[int, tuple[int, ...]]:
+    """Return the groups whose migration has ended, each with the sources that a survey keeps."""
+    incarnations = {placement.member_indexes[name]: item.incarnation for name, item in heartbeats.items()}
+    surveyed_groups = {
+        index: survey.kept_sources
+        for heartbeat in heartbeats.values()
+        if heartbeat.epoch == placement.epoch
+        for index, survey in heartbeat.surveys.items()
+        if index in placement.migrating_groups and survey.incarnations.items() <= incarnations.items()
+    }
+    return surveyed_groups | {
+        index: ()
+        for index in placement.migrating_groups
+        if count_reconciled_owners(placement, index, heartbeats) == placement.copy_count
+    }
+
+
 def is_member_full(member: Member, heartbeat: Heartbeat | None) -> bool:
     disk_space = heartbeat.disk_space if heartbeat else "low"
     return disk_space == "full" or (disk_space == "low" and member.is_full)
@@ -189,14 +206,10 @@ class Monitor:
             members, {name: item.machine_id for name, item in self.heartbeats.items() if item.machine_id}
         )
         members = update_avoidance(update_capacities(members, self.heartbeats), self.heartbeats)
-        settled_groups = {
-            index
-            for index in placement.migrating_groups
-            if count_reconciled_owners(placement, index, self.heartbeats) == placement.copy_count
-        }
+        settled_groups = find_settled_groups(placement, self.heartbeats)
         # An epoch change makes publishers and nodes retry, so a long migration settles in batches.
         is_settling_due = (
-            started_at >= self._next_settling_time or settled_groups == placement.migrating_groups
+            started_at >= self._next_settling_time or settled_groups.keys() == placement.migrating_groups
         )
         if members != placement.members or (settled_groups and is_settling_due):
             await self._catalog.change_placement(

@@ -134,6 +134,7 @@ class ChunkClient:
             all(item.is_reconciled for item in pages),
             all(item.is_intact for item in pages),
             pages[0].quarantined_digests,
+            pages[0].incarnation,
         )
 
     async def _post(

@@ -166,5 +166,6 @@ class ChunkEndpoints:
                 before.is_reconciled and after.is_reconciled,
                 before.is_intact and after.is_intact,
                 self._store.list_quarantined_digests(selection.dataset_id) if selection.dataset_id else [],
+                before.incarnation,
             )
         )

@@ -1,6 +1,7 @@
 """Keeps a storage node's groups complete. journal/repair.md has the safety argument."""
 
 import asyncio
+import os
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -18,19 +19,22 @@ from pinch.common.transport.tasks import (
     run_for_each,
 )
 from pinch.model.chunk_request import RangeRequest
-from pinch.model.messages import Heartbeat, Inventory, InventoryRequest, sum_repairs
+from pinch.model.messages import Heartbeat, Inventory, InventoryRequest, Survey, sum_repairs
+from pinch.model.migration import MigrationPlan, needs_survey
 from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
 from pinch.model.placement import get_group_index
+from pinch.model.topology import compute_partitions
 from pinch.server.node.disk import is_disk_full
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient
 from pinch.server.storage.epoch import EpochFence
-from pinch.server.storage.handoff import hand_off_surplus_chunks
+from pinch.server.storage.handoff import Handoff
 from pinch.server.storage.peer_router import PeerRouter, RoutedChunkClient
 from pinch.server.storage.repair_traffic import CopyTraffic, RepairThrottle
 from pinch.server.storage.replication import pull_missing_chunks, select_exposed_chunks
 from pinch.server.storage.space import get_disk_space
+from pinch.server.storage.survey import SurveySchedule, is_group_unchanged, pull_planned_chunks
 
 GROUP_CONCURRENCY = 4
 RETRY_SECONDS = 0.5
@@ -57,7 +61,7 @@ def is_rebalancing(placement: Placement, group_index: int, member_index: int) ->
     group = placement.groups[group_index]
     if not group.sources or not all(placement.members[holder].is_live for holder in group.holders):
         return False
-    if (owner_epoch := group.owners.get(member_index)) is None:
+    if (owner_epoch := group.owners.get(member_index)) is None or group.is_deferred:
         return True
     return (
         len(group.sources) + sum(epoch < owner_epoch for epoch in group.owners.values())
@@ -76,17 +80,9 @@ def count_earlier_holders(placement: Placement, group_index: int, member_index: 
     )
 
 
-def makes_third_copies(placement: Placement, group_index: int, member_index: int) -> bool:
-    """Return whether a bypassed source and the newest owner will have two copies without this holder's."""
-    group = placement.groups[group_index]
-    sources = (placement.members[index] for index in group.sources)
-    newest_owner = max(group.owners, key=lambda index: (group.owners[index], index))
-    return member_index != newest_owner and any(member.is_bypassed and member.is_live for member in sources)
-
-
 @dataclass
 class _Queue:
-    """Repairs and rebalancing have separate passes, since one of rebalancing can take days."""
+    """Repairs, rebalancing and deletions have separate passes, since one of rebalancing can take days."""
 
     is_rebalancing: bool
     failures: FailureLog
@@ -112,9 +108,11 @@ class Reconciler:
         self._damaged_groups: set[int] = set()
         throttle = RepairThrottle(get_request_count, settings.tuning.repair_bytes_per_second)
         repairs = _Queue(False, FailureLog("reconciliation"), CopyTraffic(throttle))
+        self._handoffs = _Queue(True, FailureLog("handoff"), CopyTraffic(throttle, repairs.traffic))
         self._queues = (
             repairs,
             _Queue(True, FailureLog("rebalancing"), CopyTraffic(throttle, repairs.traffic)),
+            self._handoffs,
         )
         self._settings = settings
         self._store = store
@@ -128,6 +126,8 @@ class Reconciler:
         self._deferred_groups: set[int] = set()  # Those of _rebalancing_groups whose pull does not run.
         self._suspect_groups: set[int] = set()  # Held ones in which a reader or an audit has missed a chunk.
         self._damage_count = 0
+        self._start_id = os.urandom(8).hex()
+        self._schedule = SurveySchedule(self._repeat_survey)
         self._has_surplus = False
         loop = asyncio.get_running_loop()
         fence.on_change = self._apply_placement
@@ -140,7 +140,11 @@ class Reconciler:
         if selection.group_count != len(self._fence.placement.groups):
             return Inventory({})
         index = selection.group_index
-        return Inventory({}, index in self._reconciled_groups, index not in self._damaged_groups)
+        is_reconciled, is_intact = index in self._reconciled_groups, index not in self._damaged_groups
+        return Inventory({}, is_reconciled, is_intact, incarnation=self._get_incarnation())
+
+    def _get_incarnation(self) -> str:
+        return f"{self._start_id}-{self._damage_count}"
 
     def create_heartbeat(self) -> Heartbeat:
         placement, usage = self._fence.placement, self._store.disk.usage
@@ -155,12 +159,14 @@ class Reconciler:
             sorted(self._damaged_groups),
             usage.free,
             sum(index in self._held_groups for index in quarantined_groups),
-            self._queues[0].error or self._queues[1].error,
+            next((queue.error for queue in self._queues if queue.error), ""),
             task_failures=list_task_failures(),
             disk_space=get_disk_space(self._store.disk),
             disk_bytes=usage.used + usage.free,
             capacity_bytes=self._settings.tuning.capacity_bytes,
             repair=sum_repairs([queue.traffic.create_status() for queue in self._queues]),
+            incarnation=self._get_incarnation(),
+            surveys=self._schedule.surveys,
         )
 
     def create_missing_error(self, request: RangeRequest) -> PinchError:
@@ -198,7 +204,7 @@ class Reconciler:
                     queue.failures.record_outcome(error)
                 await asyncio.sleep(RETRY_SECONDS)
             # The other queue may finish a failed group, and only a further pass clears the error.
-            if self._select_groups(queue) or queue.error or (queue.is_rebalancing and self._has_surplus):
+            if self._select_groups(queue) or queue.error or (queue is self._handoffs and self._has_surplus):
                 queue.has_work.set()
 
     def _apply_placement(self, previous: Placement) -> None:
@@ -236,7 +242,9 @@ class Reconciler:
         if previous.groups:
             self._record_removals(previous)
         self._pending_groups &= self._owned_groups.keys()
-        self._pending_groups |= self._owned_groups.keys() - self._reconciled_groups.keys()
+        self._pending_groups |= self._schedule.apply_placement(previous, placement, self._owned_groups)
+        unreconciled_groups = self._owned_groups.keys() - self._reconciled_groups.keys()
+        self._pending_groups |= unreconciled_groups.difference(self._schedule.get_scheduled_groups())
         # The pass may be waiting for a node that is now dead. Its copies are on disk, so little is lost.
         if placement.members != previous.members:
             self._router.clear_failures()
@@ -277,7 +285,13 @@ class Reconciler:
             self._suspect_groups.add(index)
         self._wake_queues()
 
+    def _repeat_survey(self, index: int) -> None:
+        self._pending_groups.add(index)
+        self._wake_queues()
+
     def _select_groups(self, queue: _Queue) -> set[int]:
+        if queue is self._handoffs:
+            return set()
         if queue.is_rebalancing:
             return (self._pending_groups & self._rebalancing_groups) - self._deferred_groups
         return (self._pending_groups - self._rebalancing_groups) | (
@@ -301,22 +315,17 @@ class Reconciler:
 
         placement = self._fence.placement
         member_index = placement.member_indexes.get(self._settings.name, -1)
-        indexes = sorted(  # Third copies come last, since the space may not suffice for them.
+        indexes = sorted(
             self._select_groups(queue),
-            key=lambda index: (
-                makes_third_copies(placement, index, member_index),
-                count_earlier_holders(placement, index, member_index),
-                index,
-            ),
+            key=lambda index: (count_earlier_holders(placement, index, member_index), index),
         )
         queue.traffic.start_pass(len(indexes))
         await run_for_each(try_group, indexes, GROUP_CONCURRENCY)
-        if queue.is_rebalancing and self._has_surplus:
+        if queue is self._handoffs and self._has_surplus:
             epoch = self._fence.placement.epoch
             try:
-                await hand_off_surplus_chunks(
-                    self._store, self._fence, self._http, self._held_groups, queue.traffic
-                )
+                handoff = Handoff(self._store, self._fence, self._http, queue.traffic)
+                await handoff.delete_surplus_chunks(self._held_groups)
                 self._has_surplus = self._fence.placement.epoch != epoch
             except PinchError as error:
                 errors.append(error)
@@ -363,12 +372,11 @@ class Reconciler:
         placement = self._fence.placement
         if (owner_epoch := self._owned_groups.get(index)) is None:
             return
+        if needs_survey(placement.groups[index], placement.members):
+            await self._survey_group(index, traffic)
+            return
         damage_count = self._damage_count
-        members = [placement.members[holder] for holder in placement.groups[index].holders]
-        members = [member for member in members if member.name != self._settings.name]
-        peers: list[ChunkClient] = [
-            RoutedChunkClient(self._http, self._router, member) for member in members if member.is_live
-        ]
+        peers = list(self._connect_live_peers(index).values())
         selection = InventoryRequest(index, len(placement.groups))
         # After a restart, a file may have been truncated without a change of its ctime, as by fsck.
         selection = replace(selection, compares_sizes=index not in self._reconciled_groups)
@@ -383,14 +391,60 @@ class Reconciler:
         await pull_missing_chunks(self._store, inventories, traffic)
         if self._owned_groups.get(index) != owner_epoch or self._damage_count != damage_count:
             return
+        self._require_complete_union(placement, index, results)
+        self._reconciled_groups[index] = owner_epoch
+        self._damaged_groups.discard(index)
+        self._pending_groups.discard(index)
+
+    async def _survey_group(self, index: int, traffic: CopyTraffic) -> None:
+        """Pull this owner's part of the group's MigrationPlan, and report which sources must stay."""
+        placement, damage_count = self._fence.placement, self._damage_count
+        group, own_index = placement.groups[index], placement.member_indexes[self._settings.name]
+        peers, selection = self._connect_live_peers(index), InventoryRequest(index, len(placement.groups))
+        results = await gather_all(peer.list_chunks(selection, placement.epoch) for peer in peers.values())
+        own_state = self.describe_group(selection)
+        own_inventory = replace(own_state, chunks=await asyncio.to_thread(self._store.list_chunks, selection))
+        inventories = dict(zip(peers, results, strict=True)) | {own_index: own_inventory}
+        partitions = compute_partitions(placement.members)
+        plan = MigrationPlan(group, placement.members, partitions, placement.copy_count)
+        holder_sets = await pull_planned_chunks(self._store, plan, own_index, peers, inventories, traffic)
+        current = self._fence.placement
+        if self._damage_count != damage_count or not is_group_unchanged(placement, current, index):
+            return
+        self._require_complete_union(placement, index, results)
+        kept_sources = plan.select_kept_sources(holder_sets)
+        if has_all_chunks := all(own_index in holder_set for holder_set in holder_sets):
+            self._reconciled_groups[index] = group.owners[own_index]
+        if has_all_chunks or kept_sources is not None:  # What this node lacks is on two other holders.
+            self._damaged_groups.discard(index)
+        incarnations = {holder: inventory.incarnation for holder, inventory in inventories.items()}
+        self._schedule.record_survey(
+            index, None if kept_sources is None else Survey(kept_sources, incarnations)
+        )
+        self._pending_groups.discard(index)
+
+    def _connect_live_peers(self, index: int) -> dict[int, ChunkClient]:
+        """Return the group's other holders, by member index."""
+        placement = self._fence.placement
+        members = {holder: placement.members[holder] for holder in placement.groups[index].holders}
+        return {
+            holder: RoutedChunkClient(self._http, self._router, member)
+            for holder, member in members.items()
+            if member.is_live and member.name != self._settings.name
+        }
+
+    def _require_complete_union(
+        self, placement: Placement, index: int, results: Sequence[Inventory | PinchError]
+    ) -> None:
+        """`results` are the live peers' responses."""
+        members = [placement.members[holder] for holder in placement.groups[index].holders]
+        members = [member for member in members if member.name != self._settings.name]
+        inventories = [result for result in results if isinstance(result, Inventory)]
         if index not in self._reconciled_groups and not is_union_complete(
-            index not in self._damaged_groups, list(inventories.values()), len(members) - len(inventories)
+            index not in self._damaged_groups, inventories, len(members) - len(inventories)
         ):
             dead_names = ", ".join(member.name for member in members if not member.is_live)
             raise next(
                 (result for result in results if isinstance(result, PinchError)),
                 UnavailableError(f"waiting for {dead_names}, which may hold the only copy of a chunk"),
             )
-        self._reconciled_groups[index] = owner_epoch
-        self._damaged_groups.discard(index)
-        self._pending_groups.discard(index)
