@@ -200,3 +200,30 @@ def test_agent_does_not_inherit_an_ignored_sigchld(cluster, version, tmp_path):
     status = Path(f"/proc/{analysis.get_children()[0].pid}/status").read_text()
     analysis.finish(0, "\n")
     assert not int(status.partition("SigIgn:")[2].split()[0], 16) >> signal.SIGCHLD - 1 & 1
+
+
+def test_concurrent_stats_and_writes_of_a_mapped_file_fit_the_process_limit(cluster, version, tmp_path):
+    code = """
+        import mmap, os, sys, threading
+        mapping = mmap.mmap(descriptor := os.open(sys.argv[1] + "/data.bin", os.O_RDWR), 0)
+        mapping[0] = os.pwrite(descriptor, b"1", 1) + bool(os.fstat(descriptor))
+        barrier = threading.Barrier(16)
+        def use_file():
+            barrier.wait()
+            for index in range(50):
+                mapping[0] = os.pwrite(descriptor, b"1", 1) + bool(os.fstat(descriptor))
+        threads = [threading.Thread(target=use_file) for _ in range(15)]
+        for thread in threads:
+            thread.start()
+        print(flush=True)
+        input()
+        use_file()
+        for thread in threads:
+            thread.join()
+    """
+    options = ["--output-directory", tmp_path / "output"]
+    with create_pids_cgroup(1000) as (limit_file, prefix):
+        analysis = Analysis(cluster, version.label, code, tmp_path, options, ["{data}"], prefix)
+        analysis.process.stdout.readline()
+        limit_file.write_text("1")
+        analysis.finish(0, "\n")

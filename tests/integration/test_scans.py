@@ -205,10 +205,10 @@ def test_untouched_ends_of_scans_do_not_use_up_the_limit(cluster, tmp_path):
     Analysis(cluster, label, code, tmp_path, options, ["{data}"]).finish()
 
 
-@pytest.mark.parametrize("variant", ["renamed", "advised", "changed", "writable"])
+@pytest.mark.parametrize("variant", ["renamed", "advised", "changed", "writable", "unmapped"])
 def test_pages_of_a_read_file_do_not_stay(cluster, tmp_path, variant):
     code = """
-        import mmap, os, sys
+        import mmap, os, sys, time
         from tests.support.page_cache import count_cached_bytes
         from tests.support.waiting import wait_until
         root, variant = sys.argv[1:]
@@ -224,6 +224,12 @@ def test_pages_of_a_read_file_do_not_stay(cluster, tmp_path, variant):
                 wait_for_drop(descriptor)
         elif variant == "writable":
             os.read(descriptor := os.open("long/00.gz", os.O_RDWR), 6 << 20)
+            wait_for_drop(descriptor)
+        elif variant == "unmapped":
+            descriptor = os.open("long/00.gz", os.O_RDONLY)
+            with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+                mapping[:]
+                time.sleep(2.5)  # The server's own handle becomes idle.
             wait_for_drop(descriptor)
         else:
             with open("long/00.gz", "rb") as file:

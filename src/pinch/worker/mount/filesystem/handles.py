@@ -19,6 +19,9 @@ class OpenHandles:
         self._readahead = readahead
         self._descriptor = descriptor
         self._lock = threading.Lock()
+        readahead.has_readers = lambda node_id: (
+            node_id in self.filled_node_ids and self.counts.get(node_id, 0) > 1
+        )
 
     def add_handle(self, node_id: int) -> None:
         """Call this for each OPEN, before anything that passes the lead."""
@@ -48,8 +51,8 @@ class OpenHandles:
         self._notify_kernel(kernel.pack_invalidation(node_id, -1))
 
     def invalidate_range(self, node_id: int, offset: int, length: int) -> None:
-        with self._threads.depend_on_requests():
-            self._notify_kernel(kernel.pack_invalidation(node_id, offset, length))
+        """This waits for the range's READs, and for the WRITEs of its dirty pages."""
+        self._notify_kernel(kernel.pack_invalidation(node_id, offset, length))
 
     def store_content(self, node_id: int, content: bytes) -> None:
         """This overwrites dirty pages, and waits uninterruptibly for a page whose READ is unanswered."""

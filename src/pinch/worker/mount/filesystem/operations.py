@@ -4,6 +4,7 @@ import errno
 import functools
 import os
 import stat
+from collections.abc import Callable
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File, join_path
@@ -28,6 +29,7 @@ from pinch.worker.mount.filesystem.writes import (
     WriteOperations,
 )
 from pinch.worker.mount.fuse import kernel
+from pinch.worker.mount.fuse.deferred import ReplyQueue
 from pinch.worker.mount.fuse.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
 from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node, set_range
@@ -68,6 +70,9 @@ class Operations:
         self._server_thread_ids = threads.thread_ids
         self._files = files
         self._readahead = readahead
+        self._threads = threads
+        # A lookup for a `stat` can wait for a rename, and that for a `write`, so they share no queue.
+        self._stat_replies, self._write_replies = ReplyQueue(descriptor), ReplyQueue(descriptor)
         writes.on_write = self._mark_stale_range
         listings = Listings(reader, self._nodes, files, self._check_run)
         self.table: dict[int, Operation] = {
@@ -114,10 +119,22 @@ class Operations:
             and not kernel.GETATTR_IN.unpack_from(arguments)[0] & kernel.FUSE_GETATTR_FH
             and thread_id not in self._server_thread_ids
         ):
-            self._readahead.write_back_pages(node_id)  # That sets the mtime.
-            with self._writes.lock_overlay():
-                return pack_attributes_reply(file, self._ctime_ns)
+            self._defer_reply(self._stat_replies, functools.partial(self._pack_written_attributes, file))
         return pack_attributes_reply(file, self._ctime_ns)
+
+    def _pack_written_attributes(self, node: Node) -> bytes:
+        self._readahead.write_back_pages(node.node_id)  # That sets the mtime.
+        with self._writes.lock_overlay():
+            return pack_attributes_reply(node, self._ctime_ns)
+
+    def _defer_reply(self, replies: ReplyQueue, compute_reply: Callable[[], bytes | memoryview]) -> bool:
+        """Unless this returns False, the operation's own result is ignored."""
+        state = self._threads.state
+        assert state.request is not None
+        state.is_reply_deferred = replies.try_add_job(
+            kernel.IN_HEADER.unpack_from(state.request)[1], compute_reply
+        )
+        return state.is_reply_deferred
 
     def _has_direct_writes(self, node_id: int) -> bool:
         return self._reads.handles_page_faults and node_id < FIRST_CREATED_NODE_ID
@@ -131,10 +148,18 @@ class Operations:
         reply = self._writes.table[Opcode.WRITE](node_id, arguments, thread_id)
         is_writeback = kernel.WRITE_FLAGS.unpack_from(arguments)[0] & kernel.FUSE_WRITE_CACHE
         if self._has_direct_writes(node_id) and not is_writeback:
-            if node_id in self._handles.filled_node_ids:  # A fault may have followed the kernel's own drop.
-                self._handles.invalidate_range(node_id, *kernel.WRITE_IN.unpack_from(arguments))
             if kernel.WRITE_OPEN_FLAGS.unpack_from(arguments)[0] & os.O_DSYNC:  # The kernel sends no FSYNC.
                 self._writes.table[Opcode.FSYNC](node_id, arguments, thread_id)
+            if node_id in self._handles.filled_node_ids:  # A fault may have followed the kernel's own drop.
+                offset, length = kernel.WRITE_IN.unpack_from(arguments)
+
+                def drop_pages() -> bytes | memoryview:
+                    self._handles.invalidate_range(node_id, offset, length)
+                    return reply
+
+                if not self._defer_reply(self._write_replies, drop_pages):
+                    self._threads.pass_lead()
+                    drop_pages()
         return reply
 
     def _mark_stale_range(self, node: Node, start: int, end: int) -> None:

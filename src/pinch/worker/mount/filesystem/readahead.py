@@ -20,6 +20,7 @@ from pinch.common.system.linux import close_descriptors, request_short_time_slic
 from pinch.common.system.resources import get_process_limit
 from pinch.common.system.threads import try_start_thread
 from pinch.worker.mount.filesystem.page_budget import MAX_RANGE_BYTES, PageBudget
+from pinch.worker.mount.filesystem.page_tables import drop_pages
 from pinch.worker.mount.fuse.kernel import OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
 from pinch.worker.mount.mountpoint import libc
@@ -29,6 +30,7 @@ MAX_PATH_BYTES = 4096
 MAX_OPEN_FILE_COUNT = 256  # Until a sweep closes some, twice as many may be open.
 DESCRIPTOR_LIMIT_DIVISOR = 8
 MAX_QUEUE_LENGTH = 8192
+DROP_INTERVAL_FACTOR = 50  # A drop visits every mapped page, so it may take this small a part of the time.
 OPEN_REQUEST = struct.Struct("<Q?")  # node ID, whether to write back its dirty pages; the path follows
 
 
@@ -47,6 +49,9 @@ class Readahead:
         # Node ID, start, end, advice and thread ID. The leader works through them between requests.
         self.queue: deque[tuple[int, int, int, int, int]] = deque(maxlen=MAX_QUEUE_LENGTH)
         self.budget = PageBudget()
+        self.has_readers: Callable[[int], bool] = lambda node_id: (
+            False
+        )  # Whether a process has the file open.
         self._directory = os.fsencode(directory)
         self._threads = threads
         self._get_path = get_path
@@ -73,9 +78,7 @@ class Readahead:
 
     def write_back_pages(self, node_id: int) -> None:
         """Make the kernel send the dirty pages of the file's mappings. Unlike an invalidation, keep them."""
-        with self._threads.depend_on_requests():
-            if self._threads.thread_count > 1:
-                self._open_node(node_id, writes_back=True)
+        self._open_node(node_id, writes_back=True)
 
     def stop_opening(self) -> None:
         """Call this before the exit, which an OPEN that the server has read would block forever."""
@@ -178,11 +181,14 @@ class Readahead:
     def _maintain_files(self) -> None:
         """Sweep the page budget, and close idle files. Only this thread closes a descriptor."""
         request_short_time_slice()
-        check_time = time.monotonic() + self._idle_seconds
+        check_time = drop_time = time.monotonic() + self._idle_seconds
         while True:
             self.budget.sweep_event.wait(max(check_time - time.monotonic(), 0))
             self.budget.sweep_event.clear()
             closed_files = {}
+            if (now := time.monotonic()) >= max(check_time, drop_time):
+                self._drop_idle_pages()
+                drop_time = now + DROP_INTERVAL_FACTOR * (time.monotonic() - now)
             if (is_idle_check := time.monotonic() >= check_time) or len(self._files) >= self._max_file_count:
                 with self._lock:
                     closed_files = self._remove_files(is_idle_check)
@@ -197,11 +203,22 @@ class Readahead:
             if is_idle_check:
                 check_time = time.monotonic() + self._idle_seconds
 
+    def _drop_idle_pages(self) -> None:
+        """No request reports a `munmap` or a process's exit while the file has another user."""
+        for file in list(self._files.values()):
+            if not file.is_used and file.descriptor is not None:
+                drop_pages(file.descriptor, 0, 0)
+
     def _remove_files(self, is_idle_check: bool) -> dict[int, OpenFile]:
-        """Remove the oldest files beyond half of the limit, or those that have been idle."""
+        """Remove the oldest files beyond half of the limit, or the idle ones that no process has open."""
         node_ids = list(self._files)[: -self._max_file_count // 2]
         if is_idle_check:
-            node_ids = [node_id for node_id, file in self._files.items() if not file.is_used]
+            idle_ids = [node_id for node_id, file in self._files.items() if not file.is_used]
+            node_ids = [
+                node_id
+                for node_id in idle_ids
+                if not (self.has_handle(node_id) and self.has_readers(node_id))
+            ]
             for file in self._files.values():
                 file.is_used = False
         return {node_id: self._files.pop(node_id) for node_id in node_ids}

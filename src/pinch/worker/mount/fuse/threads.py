@@ -10,7 +10,7 @@ import os
 import threading
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 from pinch.common.system.allocator import release_free_memory
 from pinch.common.system.linux import request_short_time_slice
@@ -26,6 +26,7 @@ WATCHDOG_INTERVAL_SECONDS = 0.02
 class ThreadState(threading.local):
     is_leader = False
     request: memoryview | None = None  # The buffer that holds the thread's current request.
+    is_reply_deferred = False  # Another thread answers the current request.
     next_length = 0  # Of a request that the leader has read into that buffer early, and must answer next.
     interrupted_unique = 0  # The last request during which SIGINT was logged.
     reading_process = (0, 0)  # The last READ that has waited long, and its process ID.
@@ -46,7 +47,6 @@ class LeaderPool:
         self._watched_calls: list[object] = []  # Whichever thread removes an item has the lead.
         self._has_new_call = threading.Event()
         self._has_watchdog = False
-        self._dependent_thread_ids: set[int] = set()
 
     @functools.cached_property
     def _max_thread_count(self) -> int:
@@ -79,18 +79,6 @@ class LeaderPool:
         if self.state.is_leader:
             self.state.is_leader = False
             self._release_lead()
-
-    @contextlib.contextmanager
-    def depend_on_requests(self) -> Iterator[None]:
-        """Enclose a call that waits for other requests. A thread remains for them, even above the maximum."""
-        self.pass_lead()
-        self._dependent_thread_ids.add(thread_id := threading.get_native_id())
-        if len(self._dependent_thread_ids) + 1 >= self.thread_count:  # Readahead may block one more.
-            self.start_thread()
-        try:
-            yield
-        finally:
-            self._dependent_thread_ids.discard(thread_id)
 
     def run_watched(self, function: Callable[..., None], *arguments: object) -> None:
         """Call `function`, which seldom blocks, and pass the lead only if it does."""
