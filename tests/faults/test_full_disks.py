@@ -7,6 +7,7 @@ import json
 import os
 import random
 import shutil
+import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -317,6 +318,22 @@ def test_third_copies_are_refused_if_they_do_not_fit_after_a_migration(create_di
     cluster.run_pinch("node", "drain", "--cancel", "storage-2")
     result = cluster.run_pinch("cluster", "set", "copies", 3, check=False)
     assert result.returncode == 2 and "more on the disk of storage-2" in result.stderr
+
+
+@pytest.mark.xfail(
+    reason="N5: a substitute cannot say that a chunk is absent", raises=subprocess.TimeoutExpired
+)
+def test_lost_chunk_beside_a_full_node_fails_a_read_before_the_timeout(create_disks):
+    cluster = create_disks("64m", "64m", "64m")
+    version = cluster.publish_files({"file": create_random_bytes(5000, 0)})
+    files = cluster.find_chunk_files(version.dataset_id)
+    name = next(name for name, paths in files.items() if any(path.stat().st_size > 5000 for path in paths))
+    fill_disk(cluster, name)
+    wait_until_settled(cluster, {name: "full"})
+    for path in (path for paths in files.values() for path in paths if path.stat().st_size > 5000):
+        path.unlink()
+    command = ["run", version.label, "--stall-timeout", 25, "--", "cat", "{data}/file"]
+    assert cluster.run_pinch(*command, check=False, timeout=15).returncode == 69
 
 
 def test_metadata_is_restored_beside_a_full_node(create_disks, tmp_path):

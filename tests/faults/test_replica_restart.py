@@ -49,3 +49,13 @@ def test_replica_that_crashes_while_another_is_down_waits_for_that_one(create_cl
     assert request_path(cluster, "metadata-1", "/v1/datasets")[0] == 503
     cluster.start_nodes()
     assert cluster.read_files(version.label) == {"file": b"content"}
+
+
+@pytest.mark.xfail(reason="K23: a restarted replica cannot rule out that its disk was rolled back")
+def test_majority_serves_after_a_crash_while_the_third_replica_is_down(create_cluster):
+    cluster = create_cluster(2, embedded_metadata=False)
+    cluster.kill_nodes("metadata-2")
+    label = cluster.publish_files({"file": b"content"}).label
+    cluster.kill_nodes("metadata-1")
+    cluster.start_node("metadata-1")
+    assert cluster.run_pinch("run", label, "--stall-timeout", 20, "--", "true", check=False).returncode == 0

@@ -287,6 +287,18 @@ def test_run_that_is_cut_off_at_its_end_blocks_deletion_without_force(create_clu
     assert cluster.run_pinch("versions", "--json").stdout.strip() == "[]"
 
 
+@pytest.mark.xfail(reason="F118, F159: a run that cannot report its end stays registered for 30 days")
+def test_version_can_be_deleted_after_a_run_that_was_cut_off_at_its_end(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    version = cluster.publish_files({"file": b"content"})
+    analysis = Analysis(cluster, version.label, "print(flush=True); input()", tmp_path, ["--no-mount"])
+    analysis.process.stdout.readline()
+    cluster.kill_nodes(*cluster.metadata_names)
+    analysis.finish(text="\n")
+    cluster.start_nodes()
+    assert cluster.run_pinch("delete", version.label, check=False).returncode == 0
+
+
 def test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transaction(create_cluster):
     users = [f"user-{index}" for index in range(MAX_REVOCATION_COUNT)]
 

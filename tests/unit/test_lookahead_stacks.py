@@ -223,3 +223,18 @@ def test_failed_scans_cost_little_for_each_miss(has_stacks, max_seconds):
             budget.charge_time(0.003)
             slice_count += 1
     assert 0.2 < 0.003 * slice_count < max_seconds
+
+
+@pytest.mark.parametrize(
+    "is_shuffled",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="F628: an approximate map hides the table"))],
+)
+def test_table_with_gaps_is_followed(is_shuffled):
+    outcome = run_loop(f"""
+        kept_frames = np.flatnonzero(np.arange(2600) // 23 % 9 != 4)
+        if {is_shuffled}:
+            generator.shuffle(kept_frames)
+        for index in generator.permutation(len(kept_frames))[:400]:
+            read(399_216 * kept_frames[index], 399_216)
+    """)
+    assert outcome.miss_count <= 50

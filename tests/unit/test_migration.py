@@ -3,12 +3,21 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
-from pinch.model.membership import set_draining
+from pinch.model.membership import add_nodes, set_draining
 from pinch.model.messages import Heartbeat, Survey
+from pinch.model.ownership import Placement
 from pinch.server.metadata.monitor import find_settled_groups
 from tests.support.disk_simulation import DiskSimulation
-from tests.unit.test_balancing import change_member, create_placement, set_full, set_live, settle_groups
+from tests.unit.test_balancing import (
+    change_member,
+    create_member,
+    create_placement,
+    set_full,
+    set_live,
+    settle_groups,
+)
 
 SMALL_DISK_BYTES, LARGE_DISK_BYTES = 400 << 20, 5 << 40
 CHANGES = ("growth", "loss", "cancellation", "replacement")
@@ -74,6 +83,18 @@ def test_groups_of_one_full_machine_migrate_to_a_second_machine():
     placement = set_full(settle_groups(placement), [0, 1])
     placement = change_member(placement, 2, machine_id="second", is_live=True, is_draining=False)
     assert len(change_member(placement, 2).migrating_groups) == len(placement.groups)
+
+
+def test_drain_ends_although_the_nodes_can_hold_only_two_of_three_copies():
+    members = [create_member(index, f"d{min(index, 1)}") for index in range(3)]
+    placement = replace(add_nodes(Placement(), members), copy_count=3)
+    placement = set_draining(placement, "storage-2", True)
+    heartbeats = {
+        member.name: Heartbeat(member.name, 256, owner_epochs, [], 0, 0, "")
+        for index, member in enumerate(placement.members[:2])
+        for owner_epochs in [dict(enumerate(group.owners[index] for group in placement.groups))]
+    }
+    assert find_settled_groups(placement, heartbeats).keys() == placement.migrating_groups != set()
 
 
 def test_survey_settles_no_group_after_a_counted_holder_may_have_lost_chunks():

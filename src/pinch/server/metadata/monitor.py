@@ -62,7 +62,8 @@ def find_settled_groups(placement: Placement, heartbeats: dict[str, Heartbeat]) 
     return surveyed_groups | {
         index: ()
         for index in placement.migrating_groups
-        if count_reconciled_owners(placement, index, heartbeats) == placement.copy_count
+        if count_reconciled_owners(placement, index, heartbeats)
+        >= len(placement.groups[index].homes)  # Fewer than copy_count if the nodes cannot hold more.
     }
 
 
