@@ -13,7 +13,7 @@ from pinch.common.errors import UsageError
 from pinch.common.transport.timeouts import TIMEOUT_FACTOR_VARIABLE
 from pinch.server.metadata.store.embedded import EmbeddedStore
 from pinch.server.metadata.store.gateway import DEFAULT_TIMEOUT_SECONDS
-from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
+from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Cursor
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import start_stores
 from tests.support.waiting import TIMEOUT_SECONDS
@@ -164,6 +164,27 @@ async def test_range_may_exceed_the_default_grpc_message_size(store):
 async def test_invalid_transaction_is_a_usage_error(store, arguments, message):
     with pytest.raises(UsageError, match=message):
         await store.commit(**arguments)
+
+
+async def test_concurrent_reads_see_every_earlier_write_at_one_revision(store):
+    keys = [f"key/{index}" for index in range(700)]
+    for value in (b"1", b"2"):
+        await store.commit(puts=dict.fromkeys(keys[::2], value))
+        records = await asyncio.gather(*map(store.get, keys * 3))
+        expected = [None if index % 2 else (key, value) for index, key in enumerate(keys)]
+        assert [record and (record.key, record.value) for record in records] == expected * 3
+        assert len({record.revision for record in records if record}) == 1
+
+
+async def test_snapshot_pages_omit_later_writes(store, monkeypatch):
+    monkeypatch.setattr("pinch.server.metadata.store.records._PAGE_SIZE", 2)
+    await store.commit(puts=dict.fromkeys("abcdefg", b"old"))
+    records, cursor = [], Cursor()
+    while cursor:
+        page, cursor = await store.read_snapshot_page(cursor)
+        records += page
+        await store.commit(puts=dict.fromkeys("cez", b"new"), deletes="df")
+    assert [(record.key, record.value) for record in records] == [(key, b"old") for key in "abcdefg"]
 
 
 async def test_range_of_many_pages_is_read_at_one_revision(store, monkeypatch):

@@ -191,6 +191,7 @@ class MetadataClient:
                     hedge_delay_seconds,
                     unreachable_timeout_seconds,
                     self.get_min_backoff_seconds(),
+                    min_busy_seconds=seconds if has_deadline else 0,
                 )
             except (UnavailableError, AuthorizationError) as error:
                 if mutation.unanswered_count and not isinstance(error, StaleEpochError | ForbiddenError):

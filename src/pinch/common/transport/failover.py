@@ -52,16 +52,19 @@ async def send_with_failover(
     unreachable_timeout_seconds: float,
     min_backoff_seconds: float = 0,
     get_progress: Callable[[str], int] = lambda address: 0,
+    min_busy_seconds: float = 0,
 ) -> bytes:
     """Return the first response, or raise the first error that another replica would repeat.
 
     The replica that answers moves to the front of `addresses`. A slow attempt stays open while the next
     replica is tried. If every replica refuses connections, this fails after unreachable_timeout_seconds. A
-    busy replica is asked again when it says, for MAX_BUSY_SECONDS; then this raises AdmissionError. If a
-    majority uses another protocol, no quorum can use this one, and this raises ProtocolMismatchError at once.
+    busy replica is asked again when it says, for MAX_BUSY_SECONDS or min_busy_seconds if longer; then this
+    raises AdmissionError. If a majority uses another protocol, no quorum can use this one, and this raises
+    ProtocolMismatchError at once.
     get_progress returns a number that grows whenever the replica at an address sends something.
     """
-    busy_deadline = time.monotonic() + MAX_BUSY_SECONDS
+    busy_seconds = max(MAX_BUSY_SECONDS, min_busy_seconds)
+    busy_deadline = time.monotonic() + busy_seconds
     while True:
         try:
             return await _send_hedged(
@@ -76,7 +79,7 @@ async def send_with_failover(
         except BusyError as error:
             if time.monotonic() > busy_deadline:
                 raise AdmissionError(
-                    f"the cluster is overloaded and has not admitted the run in {MAX_BUSY_SECONDS} s "
+                    f"the cluster is overloaded and has not admitted the run in {busy_seconds:.0f} s "
                     f"({error}): submit it again later"
                 ) from None
             await asyncio.sleep(min(error.retry_after_seconds, MAX_BUSY_SECONDS) * random.uniform(0.5, 1))

@@ -24,10 +24,13 @@ Body = TypeVar("Body")
 
 
 class MetadataClient:
-    def __init__(self, addresses: list[str], tls_context: ssl.SSLContext) -> None:
+    def __init__(
+        self, addresses: list[str], tls_context: ssl.SSLContext, min_busy_seconds: float = 0
+    ) -> None:
         self.addresses = random.sample(addresses, len(addresses))  # The last to answer comes first.
         self._tls_context = tls_context
         self._client = PipelinedClient(tls_context, SILENCE_TIMEOUT_SECONDS)
+        self._busy_seconds = max(MAX_BUSY_SECONDS, min_busy_seconds)
         self._has_waited = False
 
     def with_addresses(self, addresses: list[str]) -> "MetadataClient":
@@ -86,7 +89,7 @@ class MetadataClient:
             except BusyError:
                 if not self._has_waited:
                     self._has_waited = True
-                    print_notice(f"the cluster is busy; waiting up to {MAX_BUSY_SECONDS} s for admission")
+                    print_notice(f"the cluster is busy; waiting up to {self._busy_seconds:g} s for admission")
                 raise
 
         return await send_with_failover(
@@ -96,4 +99,5 @@ class MetadataClient:
             min(hedge_delay, timeout / len(self.addresses)),
             UNREACHABLE_TIMEOUT_SECONDS,
             get_progress=self._client.get_progress,
+            min_busy_seconds=self._busy_seconds,
         )

@@ -9,6 +9,7 @@ import msgspec
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.timeouts import scale_timeout
+from pinch.server.metadata.store.interface import CompactedRevisionError
 
 DEFAULT_TIMEOUT_SECONDS = 2.0
 LONG_TIMEOUT_SECONDS = 30.0  # For a read that is not repeated. Its caller's own limit then applies.
@@ -81,6 +82,8 @@ class EtcdGateway:
             raise UnavailableError(f"etcd {method}: {error}") from error
         if response.status != 200:
             error_type = MessageTooLargeError if b"message larger than max" in body else UnavailableError
+            if b"has been compacted" in body:
+                error_type = CompactedRevisionError
             raise error_type(f"etcd {method}: {body[:300].decode(errors='replace')}")
         return msgspec.json.decode(body, type=response_type, strict=False)
 

@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 import msgspec
 from aiohttp import web
 
-from pinch.common.errors import UsageError
+from pinch.common.errors import UnavailableError, UsageError
 
 ABSENT = 0
 """The revision to expect for a key that must not exist."""
@@ -22,6 +22,18 @@ class Record(msgspec.Struct, frozen=True):
     value: bytes
     revision: int
     """The revision of the transaction that last wrote the key. Revisions only increase."""
+
+
+class Cursor(msgspec.Struct, frozen=True):
+    """A position in a snapshot of all records, on any replica. The default begins a new snapshot."""
+
+    first_key: str = ""
+    revision: int = 0
+    limit: int = 0  # Of the page's record count.
+
+
+class CompactedRevisionError(UnavailableError):
+    """The store has discarded the revision of a snapshot."""
 
 
 class Transaction(NamedTuple):
@@ -82,6 +94,13 @@ class KeyValueStore(ABC):
     @abstractmethod
     async def get_range(self, prefix: str, first_key: str = "") -> list[Record]:
         """Return the records from first_key on whose key starts with prefix, as of one revision, in order."""
+
+    async def read_snapshot_page(self, cursor: Cursor) -> tuple[list[Record], Cursor | None]:
+        """Return the next records of a snapshot, and the cursor for the rest. Raises CompactedRevisionError.
+
+        A store that keeps no earlier revisions returns all in one page.
+        """
+        return await self.get_range(""), None
 
     async def commit(
         self,

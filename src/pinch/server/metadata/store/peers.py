@@ -99,6 +99,8 @@ class HashPage(msgspec.Struct, tag=True):
     revision: int
     """0 means the receiver's latest."""
     min_revision: int
+    other_keys: list[bytes] = []
+    """The page has their records too."""
 
 
 class PageDigest(msgspec.Struct):

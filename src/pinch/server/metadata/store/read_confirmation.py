@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import hashlib
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -16,7 +17,13 @@ import msgspec
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.server.metadata.store.gateway import LONG_TIMEOUT_SECONDS, EtcdGateway, Header
 from pinch.server.metadata.store.peers import HashPage, PageDigest, PeerClient
-from pinch.server.metadata.store.records import CorruptRecordError, RecordClient, RecordPage, verify_page
+from pinch.server.metadata.store.records import (
+    CorruptRecordError,
+    RecordClient,
+    RecordPage,
+    request_page,
+    verify_page,
+)
 from pinch.server.metadata.store.settings import MemberSettings
 
 HEDGE_DELAY_SECONDS = 0.1  # After which the other peer is asked too.
@@ -56,7 +63,12 @@ class ReadConfirmer:
         read_page reads this member's copy, while the peer reads its own.
         """
         query = HashPage(
-            request["key"], request["range_end"], request["limit"], request.get("revision", 0), min_revision
+            request["key"],
+            request["range_end"],
+            request["limit"],
+            request.get("revision", 0),
+            min_revision,
+            request.get("other_keys", []),
         )
         unasked_names = list(self._peer_names)
         tasks: dict[asyncio.Task[PageDigest], str] = {}
@@ -115,12 +127,14 @@ class ReadConfirmer:
             "limit": query.limit,
             "revision": query.revision,
             "serializable": True,
+            "other_keys": query.other_keys,
         }
+        call = partial(self._gateway.call, timeout_seconds=LONG_TIMEOUT_SECONDS)
         for is_current in (False, True):
             if is_current:
                 await self._unconfirmed_records.commit_barrier()
             try:
-                page = await self._gateway.call("kv/range", request, RecordPage, LONG_TIMEOUT_SECONDS)
+                page = await request_page(call, request)
             except UnavailableError as error:
                 if "future revision" not in str(error):
                     raise

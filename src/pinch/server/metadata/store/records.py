@@ -24,24 +24,35 @@ import msgspec
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.timeouts import scale_timeout
+from pinch.server.metadata.batching import Batcher
 from pinch.server.metadata.store.gateway import (
     LONG_TIMEOUT_SECONDS,
     EtcdGateway,
     Header,
     MessageTooLargeError,
 )
-from pinch.server.metadata.store.interface import ABSENT, Record, Transaction
+from pinch.server.metadata.store.interface import (
+    ABSENT,
+    CompactedRevisionError,
+    Cursor,
+    Record,
+    Transaction,
+    get_key_range,
+)
 
 FORMAT_VERSION = 1
 OPERATION_TIMEOUT_SECONDS = 5.0
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 1.0
 MAX_CONCURRENT_COMMITS = 64
+MAX_BATCH_KEY_COUNT = 512
 
 _INTERNAL_PREFIX = b"\xff"  # Outside every range that get_key_range returns.
 _RECEIPT_PREFIX = _INTERNAL_PREFIX + b"receipts/"
 _BARRIER_REQUEST = {"key": _INTERNAL_PREFIX}  # Deletes a key that never exists.
 _VALUE_HEADER_BYTES = 5
 _PAGE_SIZE = 8192  # For each page, etcd walks the index of all remaining keys.
+_FIRST_PAGE_SIZE = 512
+_PAGE_BYTES = 2 << 20
 
 T = TypeVar("T")
 
@@ -64,6 +75,7 @@ class RecordPage(msgspec.Struct):
     more: bool = False
 
 
+PageReader = Callable[[dict[str, Any]], Awaitable[RecordPage]]
 PageConfirmer = Callable[
     [str, dict[str, Any], int, Callable[[], Awaitable[RecordPage]]], Awaitable[RecordPage]
 ]
@@ -113,6 +125,7 @@ class RecordClient:
         self._confirm_page = confirm_page
         self._get_incarnation = get_incarnation
         self._gateway = gateway
+        self._key_reads = Batcher(self._read_keys, MAX_BATCH_KEY_COUNT, interval_seconds=0)
         self._barrier_lock = asyncio.Lock()
         self._last_started_barrier = self._last_applied_barrier = 0
         self._barrier_revision = 0  # This member's, when it applied the last barrier.
@@ -121,32 +134,65 @@ class RecordClient:
             key = _RECEIPT_PREFIX + f"{member_name}/{index}".encode()
             self._free_receipts.put_nowait(_Receipt(key))
 
+    async def read_key(self, key: str) -> Record | None:
+        """Read linearizably. Concurrent calls share one request, which costs far more than a key."""
+        async with _limit_duration():
+            return await self._key_reads.submit_item(key)
+
     async def read_range(self, start: bytes, end: bytes) -> list[Record]:
         """Read the keys in [start, end) linearizably."""
         if end == b"\0":  # The range holds only the empty key, but etcd would take it for "all keys".
             return []
+        read_page = await self._create_page_reader()
+        return [
+            Record(key.decode(), value, revision)
+            async for key, value, revision in _iterate_range(read_page, start or b"\0", end, is_snapshot=True)
+        ]
+
+    async def read_snapshot_page(self, cursor: Cursor) -> tuple[list[Record], Cursor | None]:
+        """Implement KeyValueStore.read_snapshot_page."""
+        start, end = get_key_range("", cursor.first_key)
+        request = _create_range_request(start or b"\0", end)
+        if cursor.revision:
+            request |= {"revision": cursor.revision, "limit": min(max(cursor.limit, 1), _PAGE_SIZE)}
+        page = await _read_next_page(await self._create_page_reader(cursor.revision), request)
+        following = Cursor(request["key"].decode(), page.header.revision, request["limit"])
+        return _decode_records(page), following if page.more else None
+
+    async def _read_keys(self, keys: list[str]) -> list[Record | None]:
+        first, *others = sorted({key.encode() for key in keys})
+        request = _create_range_request(first, first + b"\0") | ({"other_keys": others} if others else {})
+        try:
+            page = await (await self._create_page_reader())(request)
+        except MessageTooLargeError:
+            if not others:
+                raise
+            middle = len(keys) // 2
+            return await self._read_keys(keys[:middle]) + await self._read_keys(keys[middle:])
+        records = {record.key: record for record in _decode_records(page)}
+        return list(map(records.get, keys))
+
+    async def _create_page_reader(self, revision: int = 0) -> PageReader:
+        """Its pages have every write that precedes this call or, unless that is 0, `revision`."""
         async with _limit_duration():
-            min_revision = await self._wait_for_barrier()
+            barrier_revision = await self._wait_for_barrier()
 
         async def read_page(request: dict[str, Any]) -> RecordPage:
             async def read_own_page() -> RecordPage:
-                page = await self._call_with_retries("kv/range", request, RecordPage)
+                page = await request_page(self._call_with_retries, request)
                 page.header.revision = request.get("revision", page.header.revision)  # etcd gives the latest.
                 return page
 
             async with _limit_duration():
                 if self._confirm_page is None:
                     return await read_own_page()
-                incarnation = self._get_incarnation()
+                incarnation, min_revision = self._get_incarnation(), revision or barrier_revision
                 page = await self._confirm_page(incarnation, request, min_revision, read_own_page)
                 if self._get_incarnation() != incarnation:
                     raise UnavailableError("etcd has restarted during the read")
                 return page
 
-        return [
-            Record(key.decode(), value, revision)
-            async for key, value, revision in _iterate_range(read_page, start or b"\0", end, is_snapshot=True)
-        ]
+        return read_page
 
     async def apply_transaction(
         self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
@@ -276,7 +322,7 @@ class RecordClient:
             incarnation = self._get_incarnation()
             try:
                 response = await self._gateway.call(method, request, response_type, attempt_seconds)
-            except MessageTooLargeError:
+            except (MessageTooLargeError, CompactedRevisionError):
                 raise
             except UnavailableError as error:
                 logger.debug("retrying: %s", error)
@@ -290,30 +336,63 @@ class RecordClient:
                     return response
 
 
+async def request_page(
+    call: Callable[[str, dict[str, Any], type[Any]], Awaitable[Any]], request: dict[str, Any]
+) -> RecordPage:
+    """Send etcd's range `request`. The page also has the records of its `other_keys`, at one revision."""
+    request = dict(request)
+    if not (other_keys := request.pop("other_keys", None)):
+        page: RecordPage = await call("kv/range", request, RecordPage)
+        return page
+    ranges = [request, *(request | {"key": key, "range_end": b""} for key in other_keys)]
+    transaction = {"success": [{"request_range": item} for item in ranges]}  # It bypasses the log.
+    response: _TransactionResponse = await call("kv/txn", transaction, _TransactionResponse)
+    return RecordPage(response.header, [kv for item in response.responses for kv in item.response_range.kvs])
+
+
+def _create_range_request(start: bytes, end: bytes) -> dict[str, Any]:
+    return {"key": start, "range_end": end, "serializable": True, "limit": min(_FIRST_PAGE_SIZE, _PAGE_SIZE)}
+
+
+def _decode_records(page: RecordPage) -> list[Record]:
+    values = [_decode_value(item) for item in page.kvs]  # The checksum covers the key.
+    return [
+        Record(item.key.decode(), value, item.mod_revision)
+        for item, value in zip(page.kvs, values, strict=True)
+    ]
+
+
+async def _read_next_page(read_page: PageReader, request: dict[str, Any]) -> RecordPage:
+    """Advance `request` to the following page. etcd limits only the count, so that follows the last size."""
+    while True:
+        try:
+            page = await read_page(request)
+            break
+        except MessageTooLargeError:
+            request["limit"] //= 2
+            if not request["limit"]:  # etcd would take 0 for "no limit".
+                raise
+    if page.more:
+        size_bytes = sum(len(item.key) + len(item.value) for item in page.kvs)
+        request["key"] = page.kvs[-1].key + b"\0"
+        request["limit"] = min(len(page.kvs) * _PAGE_BYTES // size_bytes + 1, _PAGE_SIZE)
+    return page
+
+
 async def _iterate_range(
-    read_page: Callable[[dict[str, Any]], Awaitable[RecordPage]],
-    start: bytes,
-    end: bytes,
-    is_snapshot: bool,
+    read_page: PageReader, start: bytes, end: bytes, is_snapshot: bool
 ) -> AsyncIterator[tuple[bytes, bytes, int]]:
     """Yield each key with its verified value and its revision, from this member's copy.
 
     With is_snapshot, all pages are read at the first one's revision, which compaction may remove.
     """
-    request: dict[str, Any] = {"key": start, "range_end": end, "serializable": True, "limit": _PAGE_SIZE}
+    request = _create_range_request(start, end)
     while True:
-        try:
-            response = await read_page(request)
-        except MessageTooLargeError:
-            request["limit"] //= 2
-            if not request["limit"]:  # etcd would take 0 for "no limit".
-                raise
-            continue
+        response = await _read_next_page(read_page, request)
         for item in response.kvs:
             yield item.key, _decode_value(item), item.mod_revision
         if not response.more:
             return
-        request["key"] = response.kvs[-1].key + b"\0"
         if is_snapshot:
             request.setdefault("revision", response.header.revision)
 

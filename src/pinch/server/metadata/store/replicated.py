@@ -12,6 +12,7 @@ from pinch.common.errors import PinchError, UnavailableError
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.handover import hand_over_to_peer
 from pinch.server.metadata.store.interface import (
+    Cursor,
     KeyValueStore,
     Record,
     StoreState,
@@ -94,12 +95,15 @@ class EtcdStore(KeyValueStore):
 
     async def get(self, key: str) -> Record | None:
         with self._use_records() as records:
-            found = await records.read_range(key.encode(), key.encode() + b"\0")
-        return found[0] if found else None
+            return await records.read_key(key) if key else None
 
     async def get_range(self, prefix: str, first_key: str = "") -> list[Record]:
         with self._use_records() as records:
             return await records.read_range(*get_key_range(prefix, first_key))
+
+    async def read_snapshot_page(self, cursor: Cursor) -> tuple[list[Record], Cursor | None]:
+        with self._use_records() as records:
+            return await records.read_snapshot_page(cursor)
 
     async def _apply_transaction(self, transactions: Sequence[Transaction]) -> list[bool]:
         with self._use_records() as records:
