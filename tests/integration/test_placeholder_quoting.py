@@ -64,3 +64,9 @@ def test_own_name_with_a_space_is_refused_in_program_text(
     assert result.returncode == 2 and f'"${variable}"' in result.stderr
     assert not (tmp_path / "my").exists()
     cluster.run_pinch(*run, "cp", "{data}/input", "--target-directory={results}", cwd=tmp_path)
+    assert (
+        "my files/*.csv"
+        in cluster.run_pinch(
+            *run[:3], "a/my files", "echo", "{data}/*.csv", "{results}/*.csv", cwd=tmp_path
+        ).stdout
+    )

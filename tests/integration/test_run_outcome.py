@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 import pytest
 
+from pinch.common.system.procfs import read_thread_state
+from pinch.worker.mount.processes import read_status
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.faulty_run import STEPS
 from tests.support.jobs import PINCH, has_exited
@@ -133,6 +135,39 @@ def test_unwritable_report(scenario, is_task):
     assert scenario.observe_outcome() == predict_outcome(74, is_task)._replace(report_status=None)
 
 
+def test_task_keeps_what_others_append_to_the_file_of_its_report(scenario):
+    path, study = scenario.directory / "log", scenario.study
+    path.write_text("first\n")
+    code = f"""import runpy, pinch.tools.studies.upload as module
+def upload_results(*arguments, upload=module.upload_results):
+    print("second", file=open({str(path)!r}, "a"), flush=True)
+    upload(*arguments)
+module.upload_results = upload_results
+runpy.run_module("pinch", run_name="__main__")"""
+    with path.open("a") as file:
+        command = [sys.executable, "-c", code, *study.create_arguments("task", "put 1 a", ["--report", "-"])]
+        subprocess.run(command, env=study.environment, stdout=file, check=True)
+    first, second, report = path.read_text().split(maxsplit=2)
+    assert (first, second, json.loads(report)["exit_status"]) == ("first", "second", 0)
+
+
+@pytest.mark.parametrize("has_handler", [False, True])
+def test_ignored_interrupt_fails_a_task_only_if_its_analysis_handles_it(scenario, has_handler):
+    code = "signal.signal(signal.SIGINT, lambda *_: None); " * has_handler + "print(flush=True); input()"
+    script = f"{WRITE}; {sys.executable} -c 'import signal; {code}'"
+    process = scenario.start_run(script, True, command=["env", "--ignore-signal=INT", *PINCH_COMMAND])
+    process.stdout.readline()
+    os.killpg(process.pid, signal.SIGINT)
+    wait_until(lambda: not get_pending_signals(process.pid) & 1 << signal.SIGINT - 1)
+    wait_until(lambda: read_thread_state(process.pid) == b"S")
+    print(file=process.stdin, flush=True)
+    assert scenario.observe_outcome() == predict_outcome(74 * has_handler, True)
+
+
+def get_pending_signals(pid):
+    return int(read_status(pid)["ShdPnd"], 16)
+
+
 def test_superseded_attempt(scenario):
     process = scenario.start_run(f"{WRITE}; echo; read line || true", True)
     process.stdout.readline()
@@ -151,7 +186,7 @@ def test_signal_that_the_analysis_turns_into_status_0(scenario, number, is_task)
     assert scenario.observe_outcome() == predict_outcome(74 if is_task else 0, is_task)
 
 
-@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGALRM])
 def test_signal_that_ends_a_background_job_before_it_reaches_the_launcher(scenario, number):
     process = scenario.start_run(f"{WRITE}; sleep infinity & echo $!", False, ["--background-timeout", "inf"])
     job_pid = int(process.stdout.readline())
@@ -189,7 +224,9 @@ def test_inner_run_without_an_outcome(scenario, is_killed, status):
 
 
 def test_daemon_that_writes_is_awaited(scenario):
-    daemon = "exec 3> $PINCH_DATA/value; echo > started; read line < resume; echo new >&3"
+    """It then has no file open for longer than the grace period of a daemon."""
+    daemon = "exec 3> $PINCH_DATA/value; echo > started; read line < resume; exec 3>&-; sleep 0.5; "
+    daemon += "echo new > $PINCH_DATA/value"
     script = f"mkfifo started resume; {WRITE}; setsid sh -c '{daemon}' & read line < started"
     process = scenario.start_run(script, True, ["--background-timeout", "inf"])
     assert any("the run waits up to" in line for line in process.stderr)
@@ -203,8 +240,11 @@ def test_results_of_a_live_or_killed_run_are_published_only_by_itself_or_on_requ
     process = scenario.start_run(script, False)
     assert process.stdout.readline() == f"{name}@1\n"
 
+    (links := scenario.directory / "links").mkdir()
+    (links / "task").symlink_to(directory / "results")
+
     def assert_refused():
-        for path in (directory, directory / "results", directory / "results/part"):
+        for path in (directory, directory / "results", links, directory / "results/part"):
             result = cluster.run_pinch("publish", path, create_dataset_name(), check=False)
             assert result.returncode == 2 and "was killed or has not ended" in result.stderr
         return result.stderr

@@ -26,7 +26,8 @@ class RunReporter:
         self._written_bytes = 0
 
     def check_writable(self) -> str | None:
-        return self._replace_content(b" ")  # JSON may start with it, so it is harmless in a pipe.
+        self._written_bytes += 1
+        return self._write_content(b" ")  # JSON may start with it.
 
     def write_report(self, report: Report) -> str | None:
         if self.analysis_ended_at:
@@ -35,18 +36,19 @@ class RunReporter:
         self._last_run = describe_run(report, *self._run)
         if self._descriptor is None:
             return None
-        return self._replace_content(msgspec.json.format(msgspec.json.encode(self._last_run)) + b"\n")
+        if self._written_bytes > 1:
+            self._withdraw_report(self._descriptor)
+        content = msgspec.json.format(msgspec.json.encode(self._last_run)) + b"\n"
+        self._written_bytes += len(content)
+        return self._write_content(content)
 
     def add_to_history(self) -> None:
         """Add what `write_report` has got last."""
         add_run(self._last_run)
 
-    def _replace_content(self, content: bytes) -> str | None:
+    def _write_content(self, content: bytes) -> str | None:
         if (descriptor := self._descriptor) is None:
             return None
-        if self._written_bytes:
-            with contextlib.suppress(OSError):  # It is no regular file.
-                os.ftruncate(descriptor, os.lseek(descriptor, -self._written_bytes, os.SEEK_CUR))
         try:
             with open(descriptor, "wb", closefd=False) as output:
                 output.write(content)
@@ -54,5 +56,11 @@ class RunReporter:
             self._descriptor = None
             print_notice(failure := f"cannot write the report {self._name}: {error.strerror}")
             return failure.encode(errors="backslashreplace").decode()
-        self._written_bytes = len(content)
         return None
+
+    def _withdraw_report(self, descriptor: int) -> None:
+        """Empty a file that has nothing but this run's earlier report. Any other gets a second one."""
+        with contextlib.suppress(OSError):  # It is no regular file.
+            is_appended = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND
+            if not is_appended and os.fstat(descriptor).st_size == self._written_bytes:
+                os.ftruncate(descriptor, os.lseek(descriptor, 0, os.SEEK_SET))

@@ -109,6 +109,8 @@ class SourceFilter(PathFilter):
             if is_skipped or self.exclusions.is_target_excluded(target):
                 raise ExcludedTargetError(os.fsencode(target))
             self._check_ancestors(path, os.path.dirname(target))
+            if problem := find_unfinished_run_problem(os.fsencode(target)):
+                raise create_source_error(self._root, path, problem)
             self._check_partial_paths(path, target)
 
     def _check_ancestors(self, path: bytes, real_directory: str) -> None:

@@ -28,6 +28,7 @@ INLINE_OPTIONS = {
 }
 SPECIAL_CHARACTER = r"[^\w@%+=:,./-]"  # A shell or a string literal may give it a meaning.
 PATH_END = r"""[\s;|&<>)]|['"](?=[\s;|&<>),]|$)"""  # Any other quote may continue the path.
+PROGRAM_CHARACTER = r"[\s'\"`$;&|<>()]"
 HERE_DOCUMENT = r"<<-?\s*['\"]?(\w+)['\"]?[^\n]*\n(.*?)\n\s*\1\b"
 
 
@@ -53,7 +54,7 @@ class CommandTemplate(NamedTuple):
         for pieces in self.words:
             for name in pieces[1::2]:
                 if re.search(SPECIAL_CHARACTER, values[name]) and (
-                    re.search(SPECIAL_CHARACTER, "".join(pieces[::2])) or awaits_shell_text(command)
+                    re.search(PROGRAM_CHARACTER, "".join(pieces[::2])) or awaits_shell_text(command)
                 ):
                     raise UsageError(
                         f"{{{name}}} is {values[name]!r}, whose spaces or special characters need quoting in "
