@@ -210,7 +210,7 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
         message = f"the revocation is recorded, but {len(names)} storage node(s) have not confirmed: "
         message += f"{', '.join(names)}. "
         if len(result.full_names) < len(names):
-            message += "Each may serve the tokens until it reaches another node. Reconnect or remove them. "
+            message += "One that is cut off serves the tokens for up to a minute. Reconnect or remove them. "
         if result.full_names:
             message += (
                 f"The disk is full on {', '.join(result.full_names)}, so the revocation applies there only "

@@ -1,11 +1,13 @@
 """Which storage nodes can fail together. journal/placement.md has the reasons for the rules."""
 
+import random
 from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
 from pinch.model.ownership import MIN_COPY_COUNT, Group, Member
 
+MAX_SAMPLED_PARTITION_COUNT = 4
 EARLIEST_MOVE_EPOCH = 2  # The placement of epoch 1 has no sources.
 _KEY_FUNCTIONS: dict[str, Callable[[Member], str]] = {
     "machine": lambda member: member.machine_id,
@@ -56,6 +58,16 @@ def compute_partitions(members: list[Member]) -> list[int]:
         if len(known_partitions) >= MIN_COPY_COUNT:
             return partitions
     return _find_components(members, ["domain"])
+
+
+def sample_independent_nodes(members: list[Member], own_name: str, generator: random.Random) -> list[Member]:
+    """Return one live node from each of a few partitions, other than that of the node own_name."""
+    partitions = compute_partitions(members)
+    candidates = list(zip(partitions, members, strict=True))
+    own_partition = next((partition for partition, member in candidates if member.name == own_name), None)
+    generator.shuffle(candidates)
+    sample = {key: member for key, member in candidates if member.is_live and key != own_partition}
+    return list(sample.values())[:MAX_SAMPLED_PARTITION_COUNT]
 
 
 def update_machine_ids(members: list[Member], reported_ids: Mapping[str, str]) -> list[Member]:

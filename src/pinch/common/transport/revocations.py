@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import random
 import time
 from collections.abc import Callable
 from typing import Annotated
@@ -11,13 +10,15 @@ import msgspec
 
 from pinch.common.errors import PinchError
 from pinch.common.transport.client import FAILOVER_DELAY_SECONDS, MetadataClient, decode_message
-from pinch.common.transport.tasks import capture_error, gather_all
+from pinch.common.transport.tasks import FailureLog, capture_error, gather_all
 from pinch.common.transport.tokens import Claims, Revocations, TokenVerifier, get_node_key
 
 MAX_REVOCATION_COUNT = 256  # Of each kind, in one request.
 HEDGE_DELAY_SECONDS = 5  # Every node polls, so early hedges would flood a slow replica with handshakes.
 OVERDUE_INTERVAL_RATIO = 1.2
-PEER_COUNT = 3
+RETRY_SECONDS = 0.25
+REPORT_PATH = "/v1/replica/revocation-reports"
+MAX_REVOCATIONS_BYTES = 16 << 20
 PEER_TIMEOUT_SECONDS = 3
 
 
@@ -46,6 +47,8 @@ class RevocationUpdate(msgspec.Struct, frozen=True):
     digest: str
     revocations: Revocations  # Empty if the request had this digest.
     cluster_time: float | None = None  # Unix time.
+    has_lease: bool = True  # The sender may serve reads.
+    needs_report: bool = False  # The catalog awaits a restore, or is new, and may lack revocations.
 
     def get_issue_time(self, node_name: str) -> int:
         """Return a time of issue that the next revocation of node_name covers, and no earlier one does."""
@@ -54,22 +57,34 @@ class RevocationUpdate(msgspec.Struct, frozen=True):
 
 
 class RevocationFollower:
-    """Asks the metadata replicas and, while none answers, storage nodes. Copies merge by union."""
+    """Asks the metadata replicas and, while none answers, storage nodes. Copies merge by union.
+
+    `verifier` accepts reads only under a lease. journal/revocation.md has the argument.
+    """
 
     def __init__(
         self,
         metadata: MetadataClient,
         verifier: TokenVerifier,
-        list_peer_addresses: Callable[[], list[str]] = list,
+        sample_peer_addresses: Callable[[], list[str]] = list,
         lease_seconds: float = math.inf,
+        is_storage_node: bool = False,
     ) -> None:
-        """Each response makes `verifier` accept reads until lease_seconds after its request."""
+        """A replica's response renews the lease, and so does that of a storage node that has one.
+
+        Storage nodes would renew each other's forever, so they need a majority of the sample and themselves.
+        """
+        verifier.lease_deadline = -math.inf
         self._metadata = metadata
         self._verifier = verifier
-        self._list_peer_addresses = list_peer_addresses
+        self._sample_peer_addresses = sample_peer_addresses
         self._lease_seconds = lease_seconds
+        self._is_storage_node = is_storage_node
         self._digest = ""
-        self._refreshed_at = -math.inf  # The monotonic time of the last request that was answered.
+        self._refreshed_at = -math.inf  # The monotonic time of the last request that renewed the lease.
+
+    async def run(self, interval_seconds: float) -> None:
+        await gather_all([self._follow_replicas(interval_seconds), self._follow_peers(interval_seconds)])
 
     async def fetch_revocations(self, hedge_delay_seconds: float = HEDGE_DELAY_SECONDS) -> None:
         requested_at = time.monotonic()
@@ -81,10 +96,21 @@ class RevocationFollower:
             hedge_delay_seconds=hedge_delay_seconds,
         )
         update = decode_message(body, RevocationUpdate)
-        self._apply_update(update, requested_at)
+        self._verifier.add_revocations(update.revocations)
+        self._renew_lease(requested_at)
         self._digest = update.digest
         if update.cluster_time is not None:
             self._verifier.clock.set_time(update.cluster_time)
+        if update.needs_report and self._is_storage_node:
+            await gather_all(
+                capture_error(self._send_report(address)) for address in self._metadata.addresses
+            )
+
+    async def _send_report(self, address: str) -> None:
+        path, revocations = REPORT_PATH, self._verifier.revocations
+        await self._metadata.http.send_request(
+            address, "POST", path, revocations, timeout_seconds=PEER_TIMEOUT_SECONDS
+        )
 
     async def fetch_missed_revocations(self) -> None:
         """Call this before listening. It returns within a few seconds, even if no node answers."""
@@ -96,28 +122,37 @@ class RevocationFollower:
         finally:
             peer_task.cancel()
 
-    async def follow_peers(self, interval_seconds: float) -> None:
-        """Ask storage nodes whenever a poll of the replicas, due every interval_seconds, is overdue."""
+    async def _follow_replicas(self, interval_seconds: float) -> None:
+        failures = FailureLog("the background task fetch_revocations")
+        await asyncio.sleep(self._metadata.get_min_backoff_seconds())
+        while True:
+            failures.record_outcome(error := await capture_error(self.fetch_revocations()))
+            retry_seconds = max(RETRY_SECONDS, self._metadata.get_min_backoff_seconds())
+            await asyncio.sleep(retry_seconds if error else interval_seconds)
+
+    async def _follow_peers(self, interval_seconds: float) -> None:
+        """Ask storage nodes whenever a poll of the replicas is overdue."""
         while True:
             age_seconds = time.monotonic() - self._refreshed_at
             if (delay_seconds := OVERDUE_INTERVAL_RATIO * interval_seconds - age_seconds) <= 0:
                 await self._fetch_from_peers()
-                delay_seconds = interval_seconds / 2
+                delay_seconds = interval_seconds / 2 if self._verifier.has_lease() else 4 * RETRY_SECONDS
             await asyncio.sleep(delay_seconds)
 
     async def _fetch_from_peers(self) -> None:
         async def fetch_update(address: str) -> None:
-            requested_at = time.monotonic()
             body = await self._metadata.http.send_request(
                 address, "GET", "/v1/revocations", timeout_seconds=PEER_TIMEOUT_SECONDS
             )
-            self._apply_update(decode_message(body, RevocationUpdate), requested_at)
+            updates.append(update := decode_message(body, RevocationUpdate))
+            self._verifier.add_revocations(update.revocations)
+            if 2 * (len(updates) + 1) > len(addresses) + 1 if self._is_storage_node else update.has_lease:
+                self._renew_lease(requested_at)
 
-        addresses = self._list_peer_addresses()
-        sample = random.sample(addresses, min(len(addresses), PEER_COUNT))
-        await gather_all(capture_error(fetch_update(address)) for address in sample)
+        updates: list[RevocationUpdate] = []
+        requested_at, addresses = time.monotonic(), self._sample_peer_addresses()
+        await gather_all(capture_error(fetch_update(address)) for address in addresses)
 
-    def _apply_update(self, update: RevocationUpdate, requested_at: float) -> None:
-        self._verifier.add_revocations(update.revocations)
+    def _renew_lease(self, requested_at: float) -> None:
         self._refreshed_at = max(self._refreshed_at, requested_at)
         self._verifier.lease_deadline = self._refreshed_at + self._lease_seconds

@@ -165,9 +165,12 @@ class TokenVerifier:
         self.revocations: Revocations = {}  # Replaced, never modified.
         self.lease_deadline = math.inf  # The monotonic time after which `revocations` may be too old.
 
+    def has_lease(self) -> bool:
+        return time.monotonic() <= self.lease_deadline
+
     def check_lease(self) -> None:
-        if time.monotonic() > self.lease_deadline:
-            raise UnavailableError("the node reaches no other node, and cannot tell which tokens are revoked")
+        if not self.has_lease():
+            raise UnavailableError("the node reaches too few others to tell which tokens are revoked")
 
     def add_revocations(self, revocations: Revocations) -> None:
         if changes := {key: at for key, at in revocations.items() if at > self.revocations.get(key, -1)}:

@@ -4,16 +4,18 @@ import asyncio
 import logging
 import os
 from functools import partial
+from random import Random
 
 from pinch.common.errors import NotFoundError, UnavailableError, UsageError
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.certificates import get_self_signed_fingerprint
 from pinch.common.transport.client import connect_cluster
 from pinch.common.transport.revocations import RevocationFollower
-from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
+from pinch.common.transport.tasks import capture_error, repeat_forever
 from pinch.common.transport.tls import requires_tls
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.messages import CacheStatus
+from pinch.model.topology import sample_independent_nodes
 from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.server import serve_routes
 from pinch.server.node.settings import NodeSettings
@@ -64,7 +66,9 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
         revocations = RevocationFollower(
             metadata,
             verifier,
-            lambda: [member.address for member in fence.placement.members],
+            lambda: [
+                item.address for item in sample_independent_nodes(fence.placement.members, "", Random())
+            ],
             interval_seconds + LEASE_MARGIN_SECONDS,
         )
         # The disk may be old, so no block is served before the current revocations are known.
@@ -96,14 +100,7 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
             settings, disk, verifier, [], partial(ReadProtocol, reader), [collect_metrics]
         ):
             logger.info("serving %s on %s for the site %s", disk.data_directory, settings.address, site)
-            revocation_task = asyncio.create_task(
-                gather_all(
-                    [
-                        repeat_forever(revocations.fetch_revocations, interval_seconds),
-                        revocations.follow_peers(interval_seconds),
-                    ]
-                )
-            )
+            revocation_task = asyncio.create_task(revocations.run(interval_seconds))
             try:
                 await disk.run_until_failure(
                     [

@@ -8,7 +8,7 @@ from aiohttp import web
 from pinch.common.transport.server import create_response, get_claims, read_message, require_role
 from pinch.common.transport.status import ConflictError
 from pinch.server.metadata.backup import Backup
-from pinch.server.metadata.catalog import PLACEMENT_KEY
+from pinch.server.metadata.catalog import PLACEMENT_KEY, Catalog
 from pinch.server.metadata.deduplication import REQUEST_PREFIX, get_request_guard
 from pinch.server.metadata.restores import COLLECTION_HOLD_KEY, RESTORE_ID_KEY, UNCONFIRMED_PLACEMENT_KEY
 from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore, Transaction
@@ -17,7 +17,8 @@ logger = logging.getLogger(__name__)
 
 
 class BackupEndpoints:
-    def __init__(self, store: KeyValueStore, cluster_id: str) -> None:
+    def __init__(self, store: KeyValueStore, catalog: Catalog, cluster_id: str) -> None:
+        self._catalog = catalog
         self._store = store
         self._cluster_id = cluster_id
 
@@ -32,6 +33,8 @@ class BackupEndpoints:
     async def _export_records(self, request: web.Request) -> web.Response:
         created_at = int(time.time())  # The records include every write that was acknowledged by then.
         stored = await self._store.get_range("")
+        if any(record.key == PLACEMENT_KEY for record in stored):
+            await self._catalog.check_rollback()  # Outdated records would get the current date.
         records = {record.key: record.value for record in stored if not record.key.startswith(REQUEST_PREFIX)}
         # The first write after a recovery from one disk renames the placement.
         revision = next(

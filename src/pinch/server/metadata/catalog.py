@@ -212,14 +212,14 @@ class Catalog:
         """Commit change(current placement), unless it returns None. Return the resulting placement."""
         while True:
             revision, placement = await self._load_placement()
-            await self._check_rollback()
+            await self.check_rollback()
             if (changed := change(placement)) is None and guard is None:
                 return placement
             puts = {PLACEMENT_KEY: changed or placement} if changed or revision != ABSENT else {}
             if await self._commit(guard, {PLACEMENT_KEY: revision}, puts):
                 return changed or placement
 
-    async def _check_rollback(self) -> None:
+    async def check_rollback(self) -> None:
         """Call this after a read of the store, whose error names a missing quorum."""
         try:
             async with asyncio.timeout(scale_timeout(ROLLBACK_CHECK_TIMEOUT_SECONDS)):
@@ -262,7 +262,7 @@ class Catalog:
         while True:
             dataset = await self._read_dataset(name)
             placement_revision, placement = await self._load_placement()
-            await self._check_rollback()
+            await self.check_rollback()
             if placement_revision == ABSENT:
                 raise UnavailableError(NO_PLACEMENT_MESSAGE)
             if not placement.groups:

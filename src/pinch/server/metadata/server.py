@@ -168,7 +168,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             *StudyEndpoints(studies, catalog, signer, datasets.create_replicator).get_routes(),
             *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http, caches).get_routes(),
             *replication.get_routes(),
-            *BackupEndpoints(store, settings.cluster_id).get_routes(),
+            *BackupEndpoints(store, catalog, settings.cluster_id).get_routes(),
             *tokens.get_routes(),
         ]
         metric_sources: list[MetricSource] = [

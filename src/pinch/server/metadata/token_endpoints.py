@@ -1,12 +1,13 @@
 """Creates, lists and revokes tokens. journal/revocation.md has the design.
 
 A replica accepts a token only under a lease on its copy of the revocations, and a revocation is
-acknowledged only after every lease that precedes it has ended. It is also sent to every storage node.
+acknowledged only after every lease that precedes it has ended. It is also sent to every other server.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import re
 import time
 from collections.abc import Collection
@@ -15,9 +16,17 @@ import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UsageError
+from pinch.common.errors import (
+    REVOKED_TOKEN_MESSAGE,
+    AuthorizationError,
+    NotFoundError,
+    PinchError,
+    UsageError,
+)
 from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.revocations import (
+    MAX_REVOCATIONS_BYTES,
+    REPORT_PATH,
     RevocationRequest,
     RevocationResult,
     RevocationUpdate,
@@ -25,7 +34,14 @@ from pinch.common.transport.revocations import (
 )
 from pinch.common.transport.server import create_response, get_claims, read_message, require_role
 from pinch.common.transport.status import DiskFullError
-from pinch.common.transport.tasks import CoalescedCall, capture_error, repeat_forever, run_for_each
+from pinch.common.transport.tasks import (
+    CoalescedCall,
+    capture_error,
+    gather_all,
+    repeat_forever,
+    run_for_each,
+    wait_for_event,
+)
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import (
     TOKEN_ID_BYTES,
@@ -46,6 +62,8 @@ from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transac
 from pinch.server.node.settings import NodeSettings
 
 LEASE_SECONDS = 2
+CAPABILITY_LEASE_SECONDS = 8  # For manifest pages and traces. It outlasts an election.
+REPORT_TIMEOUT_SECONDS = 12  # Storage nodes poll every 10 s. A new cluster may have none.
 CLOCK_RATE_MARGIN = 1.05
 PUSH_CONCURRENCY = 64
 PUSH_TIMEOUT_SECONDS = 3  # For one storage node.
@@ -54,7 +72,9 @@ TOKEN_PREFIX = "tokens/"
 REVOCATION_PREFIX = "revocations/"
 REVOCATION_REVISION_KEY = "revocation-revision"  # Rewritten with every revocation.
 # Replicas call these on each other in order to form a quorum, so they cannot wait for one.
-_LEASE_EXEMPT_PATHS = ("/v1/replica/", "/v1/store/", "/v1/chunks/", "/v1/inventory")
+_QUORUM_PATHS = ("/v1/replica/", "/v1/store/", "/v1/chunks/", "/v1/inventory")
+_DATA_PATHS = ("/v1/chunks/", "/v1/traces/")
+_LEASE_EXEMPT_PATHS = ("/v1/replica/state", REPORT_PATH)  # An operator asks for the state without a quorum.
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +99,7 @@ class TokenEndpoints:
         http: HttpClient,
     ) -> None:
         self._http = http
+        self._peer_addresses = [item.address for item in settings.replicas if item.name != settings.name]
         self._replica_names = {replica.name for replica in settings.replicas}
         # A rotation of the keys invalidates all tokens, so it starts a new list.
         self._token_prefix = TOKEN_PREFIX + (f"{settings.public_key}/" if settings.first_public_key else "")
@@ -88,7 +109,10 @@ class TokenEndpoints:
         self._signer = signer
         self._verifier = verifier
         self._renew_lease = CoalescedCall(self._load_revocations)
-        self._lease_deadline = 0.0
+        self._lease_deadline = verifier.lease_deadline = -math.inf
+        # While the catalog has no placement, the storage nodes' revocations apply. A restore stores them.
+        self._reported_revocations: Revocations = {}
+        self._has_report = asyncio.Event()
         self._revision = -1
         self._digest = ""
 
@@ -100,22 +124,36 @@ class TokenEndpoints:
                 web.get("/v1/tokens", self._list_tokens),
                 web.post("/v1/revocations", self._revoke_tokens),
                 web.get("/v1/replica/cluster-time", self._get_cluster_time),
+                web.post("/v1/replica/revocations", self._add_revocations),
             ),
+            *require_role("node", web.post(REPORT_PATH, self._record_report)),
             *require_role("node", web.get("/v1/revocations", self._get_revocations), permits_cache=True),
         ]
 
     def require_lease(self, route: web.RouteDef) -> web.RouteDef:
-        """Capabilities need no lease, so that running jobs need no quorum."""
+        """A replica's own token cannot be revoked. A capability needs a lease only to get data."""
+        is_for_quorum, has_data = route.path.startswith(_QUORUM_PATHS), route.path.startswith(_DATA_PATHS)
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            if time.monotonic() > self._lease_deadline and get_claims(request).dataset_id is None:
-                await self._renew_lease()
-                get_claims(request)
+            if (claims := get_claims(request)).dataset_id is not None:
+                if has_data:
+                    self._verifier.check_lease()
+            elif not (is_for_quorum and claims.role == "admin" and claims.subject in self._replica_names):
+                await self._check_token(request)
             return await route.handler(request)
 
-        if route.path.startswith(_LEASE_EXEMPT_PATHS):
+        if route.path in _LEASE_EXEMPT_PATHS:
             return route
         return web.route(route.method, route.path, handle_request, **route.kwargs)
+
+    async def _check_token(self, request: web.Request) -> None:
+        if time.monotonic() > self._lease_deadline:
+            await self._renew_lease()
+        if (claims := get_claims(request)).role != "node" and not await self._catalog.has_placement():
+            await wait_for_event(self._has_report, REPORT_TIMEOUT_SECONDS)
+            self._has_report.set()
+            if claims.is_revoked(self._reported_revocations):
+                raise AuthorizationError(REVOKED_TOKEN_MESSAGE)
 
     async def run(self) -> None:
         await repeat_forever(self._renew_lease, LEASE_SECONDS / 2)
@@ -133,11 +171,25 @@ class TokenEndpoints:
             encoded = msgspec.msgpack.encode(self._verifier.revocations, order="sorted")
             self._revision, self._digest = revision, blake3(encoded).hexdigest(16)
         self._lease_deadline = started_at + LEASE_SECONDS
+        self._verifier.lease_deadline = started_at + CAPABILITY_LEASE_SECONDS
+
+    async def _add_revocations(self, request: web.Request) -> web.Response:
+        self._verifier.add_revocations(await read_message(request, Revocations, MAX_REVOCATIONS_BYTES))
+        return create_response()
+
+    async def _record_report(self, request: web.Request) -> web.Response:
+        for key, revoked_at in (await read_message(request, Revocations, MAX_REVOCATIONS_BYTES)).items():
+            self._reported_revocations[key] = max(revoked_at, self._reported_revocations.get(key, 0))
+        self._has_report.set()
+        return create_response()
 
     async def _get_revocations(self, request: web.Request) -> web.Response:
+        needs_report = not await self._catalog.has_placement()
         is_known = request.query.get("base") == self._digest
         revocations = {} if is_known else self._verifier.revocations
-        return create_response(RevocationUpdate(self._digest, revocations, self._verifier.clock.get_time()))
+        return create_response(
+            RevocationUpdate(self._digest, revocations, self._verifier.clock.get_time(), True, needs_report)
+        )
 
     async def _get_cluster_time(self, request: web.Request) -> web.Response:
         """The response is 0 until three clocks have been compared."""
@@ -275,9 +327,20 @@ class TokenEndpoints:
             elif not isinstance(response, PinchError):
                 unconfirmed_names.remove(member.name)
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(scale_timeout(MAX_PUSH_SECONDS)):
-                await run_for_each(push_revocations, members, PUSH_CONCURRENCY)
+        async def push_to_storage_nodes() -> None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(scale_timeout(MAX_PUSH_SECONDS)):
+                    await run_for_each(push_revocations, members, PUSH_CONCURRENCY)
+
+        async def push_to_replica(address: str) -> None:
+            """A replica that does not confirm stops serving capabilities when its lease ends."""
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(CAPABILITY_LEASE_SECONDS * CLOCK_RATE_MARGIN):
+                    request = self._http.send_request(address, "POST", "/v1/replica/revocations", revocations)
+                    if isinstance(await capture_error(request), PinchError):
+                        await asyncio.Event().wait()
+
+        await gather_all([push_to_storage_nodes(), *map(push_to_replica, self._peer_addresses)])
         return msgspec.structs.replace(
             result, unconfirmed_names=sorted(unconfirmed_names), full_names=sorted(full_names)
         )

@@ -49,6 +49,12 @@ class DuplicateLimiter:
         return summary.run_id in run_ids
 
 
+def _authorize_reader(request: web.Request, dataset_id: str) -> None:
+    """Unlike a chunk, a trace is not for the role `node`."""
+    get_claims(request).require_role("read")
+    get_claims(request).require_dataset_id("read", dataset_id)
+
+
 class TraceEndpoints:
     def __init__(
         self, store: TraceStore, http: HttpClient, peer_addresses: list[str], admission_rate: AdmissionRate
@@ -97,7 +103,7 @@ class TraceEndpoints:
 
     async def _get_segment(self, request: web.Request) -> web.Response:
         dataset_id, run_id, index = (request.match_info[name] for name in ("dataset_id", "run_id", "index"))
-        get_claims(request).require_dataset_id("read", dataset_id)
+        _authorize_reader(request, dataset_id)
         segment = await self._store.get_segment(dataset_id, run_id, int(index))
         if segment is None:
             raise NotFoundError(f"the trace {run_id} has no segment {index}")
@@ -105,7 +111,7 @@ class TraceEndpoints:
 
     async def _search_traces(self, request: web.Request) -> web.Response:
         dataset_id = request.match_info["dataset_id"]
-        get_claims(request).require_dataset_id("read", dataset_id)
+        _authorize_reader(request, dataset_id)
         query = await read_message(request, TraceQuery)
         if self._admission_rate.is_in_burst(time.monotonic()):
             return create_response([])

@@ -2,12 +2,10 @@
 
 from aiohttp import web
 
-from pinch.common.transport.revocations import RevocationUpdate
+from pinch.common.transport.revocations import MAX_REVOCATIONS_BYTES, RevocationUpdate
 from pinch.common.transport.server import create_response, read_message, require_role
 from pinch.common.transport.tokens import Revocations, TokenVerifier
 from pinch.server.storage.checkpoint import CheckpointFile
-
-MAX_BODY_BYTES = 1 << 20
 
 
 class RevocationEndpoints:
@@ -22,9 +20,11 @@ class RevocationEndpoints:
         ]
 
     async def _add_revocations(self, request: web.Request) -> web.Response:
-        self._verifier.add_revocations(await read_message(request, Revocations, MAX_BODY_BYTES))
+        self._verifier.add_revocations(await read_message(request, Revocations, MAX_REVOCATIONS_BYTES))
         await self._checkpoints.save_changes()
         return create_response()
 
     async def _get_revocations(self, request: web.Request) -> web.Response:
-        return create_response(RevocationUpdate("", self._verifier.revocations))
+        return create_response(
+            RevocationUpdate("", self._verifier.revocations, has_lease=self._verifier.has_lease())
+        )

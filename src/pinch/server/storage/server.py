@@ -6,7 +6,6 @@ import math
 import os
 import random
 import time
-from collections.abc import Awaitable, Callable
 from functools import partial
 
 from aiohttp import web
@@ -18,9 +17,10 @@ from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.revocations import RevocationFollower
 from pinch.common.transport.server import create_response, get_claims, get_integer_parameter, read_message
-from pinch.common.transport.tasks import gather_all, repeat_forever
+from pinch.common.transport.tasks import repeat_forever
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.ownership import Placement
+from pinch.model.topology import sample_independent_nodes
 from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.server import serve_routes
 from pinch.server.node.settings import NodeSettings
@@ -47,6 +47,7 @@ CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
 CONNECTION_INTERVAL_SECONDS = 5
 QUARANTINE_INTERVAL_SECONDS = 5
 SPACE_INTERVAL_SECONDS = 1
+LEASE_MARGIN_SECONDS = 50  # With the revocation interval, the minute for which an isolated node serves.
 PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
 # Retries at a rate that is fixed for each node would keep the replicas of a large cluster too
 # busy to form a quorum (journal/control-plane.md).
@@ -74,7 +75,14 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         # All nodes ask at once after a change, so they spread over the replicas.
         addresses = random.sample(cluster.addresses, len(cluster.addresses))
         metadata = MetadataClient(cluster.http, addresses, draw_backoff_seconds)
-        fence = EpochFence(PlacementFollower(metadata).fetch_placement)
+        placements = PlacementFollower(metadata)
+
+        async def fetch_placement() -> Placement:
+            if not verifier.has_lease():  # A node that the replicas count as live can then serve.
+                await revocations.fetch_revocations()
+            return await placements.fetch_placement()
+
+        fence = EpochFence(fetch_placement)
         reconciler = Reconciler(settings, store, fence, metadata.http, addresses, get_request_count)
         cache_descriptor = create_memory_file("pinch-cache")
         disk.resources.callback(os.close, cache_descriptor)
@@ -88,11 +96,16 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
         checkpoints = CheckpointFile(disk, fence, verifier)
 
-        def list_peer_addresses() -> list[str]:
+        def sample_peer_addresses() -> list[str]:
             members = checkpoints.get_checkpoint().placement.members
-            return [member.address for member in members if member.name != settings.name]
+            return [
+                item.address for item in sample_independent_nodes(members, settings.name, random.Random())
+            ]
 
-        revocations = RevocationFollower(metadata, verifier, list_peer_addresses)
+        interval_seconds = settings.tuning.revocation_interval_seconds
+        revocations = RevocationFollower(
+            metadata, verifier, sample_peer_addresses, interval_seconds + LEASE_MARGIN_SECONDS, True
+        )
         await revocations.fetch_missed_revocations()
 
         avoided_until = -math.inf  # Monotonic.
@@ -132,22 +145,26 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                 checkpoint if is_later else Checkpoint(Placement(), checkpoint.revocations)
             )
 
-        async def poll_replicas(function: Callable[[], Awaitable[object]], interval_seconds: float) -> None:
+        async def poll_placement() -> None:
             await asyncio.sleep(draw_backoff_seconds())
-            await repeat_forever(function, interval_seconds)
+            await repeat_forever(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS)
 
-        async def follow_revocations() -> None:
-            interval_seconds = settings.tuning.revocation_interval_seconds
-            polls = poll_replicas(revocations.fetch_revocations, interval_seconds)
-            await gather_all([polls, revocations.follow_peers(interval_seconds)])
+        def require_lease(route: web.RouteDef) -> web.RouteDef:
+            async def handle_request(request: web.Request) -> web.StreamResponse:
+                get_claims(request)
+                if not verifier.has_lease() and (epoch := get_integer_parameter(request, "epoch", 0)):
+                    await fence.reach_epoch(epoch)  # After a start, that also obtains the lease.
+                verifier.check_lease()
+                return await route.handler(request)
+
+            return web.route(route.method, route.path, handle_request, **route.kwargs)
 
         metric_sources: list[MetricSource] = [
             partial(collect_node_metrics, disk, fence, reader, verifier),
             lambda: collect_storage_metrics(reconciler.create_heartbeat(), fence.placement, scrub_position),
         ]
         routes = [
-            *endpoints.get_routes(),
-            *endpoints.get_upload_routes(),
+            *map(require_lease, [*endpoints.get_routes(), *endpoints.get_upload_routes()]),
             *AuditEndpoints(store).get_routes(),
             *RescueEndpoints(store, fence, metadata.http).get_routes(),
             *RevocationEndpoints(verifier, checkpoints).get_routes(),
@@ -165,12 +182,12 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                 [
                     reconciler.run(),
                     checkpoints.run(),
-                    follow_revocations(),
+                    revocations.run(interval_seconds),
                     repeat_forever(
                         partial(cache.connect_to_partition, settings.name, settings.token),
                         CONNECTION_INTERVAL_SECONDS,
                     ),
-                    poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
+                    poll_placement(),
                     repeat_forever(
                         partial(asyncio.to_thread, store.probe_random_chunk), disk.probe_interval_seconds
                     ),
@@ -183,7 +200,9 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                     ),
                 ]
             )
-            revocation_task = asyncio.create_task(follow_revocations())  # Chunks are still served.
+            revocation_task = asyncio.create_task(
+                revocations.run(interval_seconds)
+            )  # Chunks are still served.
             try:
                 await disk.wait_for_recovery()
             finally:
