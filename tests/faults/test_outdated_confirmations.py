@@ -146,7 +146,7 @@ def test_later_base_that_has_lost_a_copy_is_not_inherited(cluster):
     def call_in_thread():
         run_before_commit(append_and_empty_node)()
 
-    report_progress = call_at_step("saving the manifest", call_in_thread)
+    report_progress = call_at_step("confirming the base's replicas", call_in_thread)
     with pytest.raises(UnavailableError, match="has under 2 copies"):
         options = {"derivation": Derivation(), "report_progress": report_progress, "timeout_seconds": 3}
         cluster.publish_files({"new": b"new"}, name, **options)

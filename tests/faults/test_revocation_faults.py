@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from pinch.tools.cluster.processes import find_process
 from tests.faults.test_cache_nodes import FILES, CacheNode
 from tests.support.cluster import NEVER_SECONDS
+from tests.support.faults import replace_disk
 from tests.support.waiting import wait_until
-from tests.support.wire import Run
+from tests.support.wire import Run, call_metadata, send_request
 
 
 def start_runs(cluster):
@@ -67,10 +69,10 @@ def test_storage_node_without_a_replica_learns_revocations_from_another(create_c
     wait_until(lambda: b"user:ada" in path.read_bytes(), "the saved revocation")
     cluster.kill_nodes("storage-1", "metadata-0")
     cluster.start_node("storage-0")
-    assert wait_until(lambda: get_read_status(cluster, other_run, "storage-0"), "a response") == 200
+    assert wait_until(lambda: get_read_status(cluster, other_run, "storage-0"), "a response") == 503
     cluster.start_node("storage-1")
-    wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0") == 401, "the revocation")
-    assert get_read_status(cluster, other_run, "storage-0") == 200
+    wait_until(lambda: get_read_status(cluster, other_run, "storage-0") == 200, "a lease from storage-1")
+    assert get_read_status(cluster, revoked_run, "storage-0") == 401
 
 
 def test_cache_node_serves_only_while_it_can_learn_of_revocations(create_cluster, tmp_path):
@@ -82,7 +84,8 @@ def test_cache_node_serves_only_while_it_can_learn_of_revocations(create_cluster
         assert node.request_content(run)[0] == 200
         cluster.kill_nodes(*cluster.metadata_names, *cluster.storage_names)
         wait_until(lambda: node.request_content(run)[0] == 503, "the end of the lease")
-        cluster.start_node("storage-0")
+        for name in cluster.storage_names:
+            cluster.start_node(name)
         wait_until(lambda: node.request_content(run)[0] == 200, "a lease without metadata replicas")
     finally:
         node.kill()
@@ -101,14 +104,67 @@ def test_storage_node_without_the_endpoint_has_not_confirmed_a_revocation(create
 
 
 def test_revocation_fails_until_a_node_that_may_serve_the_token_has_confirmed(create_cluster):
-    """An isolated node cannot tell a partition from an outage, which running jobs must survive."""
     cluster = create_cluster(2)
     revoked_run, _ = start_runs(cluster)
     cluster.kill_nodes("storage-0")
     revoke_without_node(cluster, "storage-0")
     cluster.kill_nodes("storage-1", "metadata-0")
     cluster.start_node("storage-0")
-    assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") == 200
+    assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") == 503
     cluster.start_nodes()
     cluster.run_pinch("token", "revoke", "--user=ada")
     assert get_read_status(cluster, revoked_run, "storage-0") == 401
+
+
+def test_storage_nodes_serve_through_an_outage_only_as_a_majority(create_cluster, tmp_path):
+    """The lease is shortened to 3 s."""
+    (tmp_path / "sitecustomize.py").write_text(
+        "from pinch.server.storage import server\nserver.LEASE_MARGIN_SECONDS = 3\n"
+    )
+    cluster = create_cluster(5, revocation_interval_seconds=0.2)
+    _, run = start_runs(cluster)
+    name = next(
+        iter(
+            cluster.find_chunk_files(run.dataset_id, run.admission.version.root.chunk.digest).keys()
+            - {"metadata-0"}
+        )
+    )
+    first_name, second_name, third_name, _ = sorted(set(cluster.storage_names) - {name})
+    path = cluster.get_data_directory(name) / "checkpoint.bin"
+    wait_until(lambda: path.exists() and b"storage-4" in path.read_bytes(), "the saved placement")
+    cluster.kill_nodes(name, first_name, second_name, "metadata-0")
+    cluster.start_node(name, ["env", f"PYTHONPATH={tmp_path}"])
+    wait_until(lambda: get_read_status(cluster, run, name) == 200, "a lease from 3 of 5 nodes")
+    cluster.kill_nodes(third_name)
+    wait_until(lambda: get_read_status(cluster, run, name) == 503, "the end of the lease")
+    assert send_request(cluster.config, cluster.get_node(name).address, "POST", "/v1/inventory", {})[0] == 503
+    cluster.start_node(first_name)
+    wait_until(lambda: get_read_status(cluster, run, name) == 200, "a new lease")
+
+
+@pytest.mark.parametrize("is_reachable", [True, False])
+def test_replica_outside_the_quorum_serves_no_revoked_token(create_cluster, is_reachable):
+    cluster = create_cluster(2, embedded_metadata=False)
+    revoked_run, _ = start_runs(cluster)
+    admin_token = cluster.run_pinch("token", "create", "--role=admin", "--user=ada").stdout.strip()
+    wait_until(lambda: get_read_status(cluster, revoked_run, "metadata-2") == 200, "the manifest's copy")
+    cluster.pause_node("metadata-2")
+    replica = find_process(cluster.get_node("metadata-2"))
+    if is_reachable:
+        replica.resume()  # Its etcd stays paused.
+    cluster.run_pinch("token", "revoke", "--user=ada")
+    replica.resume()
+    assert get_read_status(cluster, revoked_run, "metadata-2") in (401, 503)
+    address = cluster.get_node("metadata-2").address
+    assert send_request(cluster.config, address, "POST", "/v1/inventory", {}, admin_token)[0] in (401, 503)
+
+
+def test_empty_replica_refuses_a_revoked_admin_token_before_the_restore(create_cluster):
+    cluster = create_cluster(2, revocation_interval_seconds=1)
+    token = cluster.run_pinch("token", "create", "--role=admin", "--user=ada").stdout.strip()
+    cluster.run_pinch("token", "revoke", "--user=ada")
+    cluster.kill_nodes("metadata-0")
+    replace_disk(cluster, "metadata-0")
+    cluster.start_node("metadata-0")
+    assert call_metadata(cluster.config, "GET", "/v1/records", token=token)[0] == 401
+    assert call_metadata(cluster.config, "GET", "/v1/records")[0] == 200

@@ -159,11 +159,6 @@ class Auditor:
         """Return the monotonic time at which an audit last found new damage in the dataset."""
         return self._states[dataset_id].damaged_at if dataset_id in self._states else -math.inf
 
-    def discard_results(self, dataset_id: str) -> None:
-        """The publishers that poll then wait for a new audit."""
-        for request in self._states[dataset_id].requests.values() if dataset_id in self._states else ():
-            request.result = DatasetAudit()
-
     def _get_state(self, dataset: DatasetSnapshot) -> _DatasetState:
         if (dataset_id := dataset.record.dataset_id) not in self._states:
             self._states[dataset_id] = _DatasetState(
@@ -246,7 +241,7 @@ class Auditor:
     ) -> dict[str, DatasetAudit]:
         """Return the results by name, except of a dataset for which a later snapshot has been audited.
 
-        A publisher's audit has prepared_names, and is complete only if that has every live holder.
+        A publisher's audit has prepared_names, and is complete only if those are the live holders.
         """
         is_for_publisher = prepared_names is not None
         client = self._publisher_client if is_for_publisher else self._client
@@ -262,11 +257,11 @@ class Auditor:
                     )
                     is_complete = state.is_complete and fingerprints.is_complete
                     if is_complete:  # The files of a silent node are not lost.
-                        self._record_certain_damage(dataset.record.dataset_id, state)
+                        self._record_certain_damage(state)
                     if prepared_names is None:  # Publishers do not postpone the cluster's audit.
                         self._next_listing_time += listed_count / LISTED_FILES_PER_SECOND
                     else:
-                        is_complete &= all(name in prepared_names for name in placement.live_holders)
+                        is_complete &= placement.live_holders.keys() == set(prepared_names)
                     results[dataset.name] = DatasetAudit(
                         started_at, state.damage, is_complete, damaged_groups=state.damaged_groups
                     )
@@ -289,14 +284,15 @@ class Auditor:
                 break
         return results
 
-    def _record_certain_damage(self, dataset_id: str, state: _DatasetState) -> None:
+    def _record_certain_damage(self, state: _DatasetState) -> None:
         lost_prefixes, single_copy_count = state.certain_damage
         state.certain_damage = state.lost_prefixes, state.single_copy_count
         if state.single_copy_count > single_copy_count or (
             len(state.lost_prefixes) and not np.isin(state.lost_prefixes, lost_prefixes).all()
         ):
             state.damaged_at = time.monotonic()
-            self.discard_results(dataset_id)
+            for request in state.requests.values():  # The publishers that poll then wait for a new audit.
+                request.result = DatasetAudit()
 
     async def _refresh_placement(self) -> Placement:
         await self._fence.refresh_placement()

@@ -7,6 +7,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import Counter
 from collections.abc import Iterable
 
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from pinch.model.balancing import update_placement
 from pinch.model.capacity import update_capacities
 from pinch.model.messages import Heartbeat, Incarnations
 from pinch.model.ownership import MIN_COPY_COUNT, Member, Placement
-from pinch.model.topology import find_silent_machine, update_machine_ids
+from pinch.model.topology import compute_partitions, count_partitions, find_silent_machine, update_machine_ids
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.failure_detector import FailureDetector
 from pinch.server.metadata.prober import Prober
@@ -82,6 +83,12 @@ def update_avoidance(members: list[Member], heartbeats: dict[str, Heartbeat]) ->
     reported.sort(key=lambda member: not member.is_avoided)
     max_count = min(math.ceil(MAX_AVOIDED_FRACTION * len(members)), max(len(members) - MIN_COPY_COUNT, 0))
     names = {member.name for member in reported[:max_count]}
+    if len(reported) > max_count and count_partitions(members) > MIN_COPY_COUNT:
+        # A link belongs to a machine, so the nodes of the partition with the most reports count as one.
+        partitions = dict(zip((member.name for member in members), compute_partitions(members), strict=True))
+        ((partition, _),) = Counter(partitions[member.name] for member in reported).most_common(1)
+        names = {member.name for member in reported if partitions[member.name] == partition}
+        names.update([member.name for member in reported if member.name not in names][: max_count - 1])
     return [replace(member, is_avoided=member.name in names) for member in members]
 
 
@@ -206,7 +213,12 @@ class Monitor:
         members = update_machine_ids(
             members, {name: item.machine_id for name, item in self.heartbeats.items() if item.machine_id}
         )
-        members = update_avoidance(update_capacities(members, self.heartbeats), self.heartbeats)
+        late_heartbeats = {
+            name: item for name, item in self.latest_heartbeats.items() if self.is_answering(name)
+        }
+        members = update_avoidance(
+            update_capacities(members, self.heartbeats), late_heartbeats | self.heartbeats
+        )
         settled_groups = find_settled_groups(placement, self.heartbeats)
         # An epoch change makes publishers and nodes retry, so a long migration settles in batches.
         is_settling_due = (

@@ -47,12 +47,11 @@ class ReplicationEndpoints:
         members = [holders[name] for name in incarnations if name in holders]
         current = await self._monitor.fetch_incarnations(dataset_id, members)
         silent_names = incarnations.keys() - current.keys()
-        if (
-            not current.items() <= incarnations.items()
-            or not silent_names <= self._fence.placement.live_holders.keys()
-            or self._auditor.get_damage_time(dataset_id) > confirmed_at
-        ):
-            raise ConflictError("a copy may have been lost since this upload confirmed its chunks")
+        changed_names = {name for name, value in current.items() if value != incarnations[name]}
+        if names := changed_names | (silent_names - self._fence.placement.live_holders.keys()):
+            raise ConflictError(f"{min(names)} may have lost a copy since this upload confirmed its chunks")
+        if self._auditor.get_damage_time(dataset_id) > confirmed_at:
+            raise ConflictError("an audit has found new damage since this upload confirmed its chunks")
         if silent_names:
             raise UnavailableError(f"{min(silent_names)} has confirmed chunks, but no longer answers")
 
@@ -86,15 +85,17 @@ class ReplicationEndpoints:
             await self._monitor.probe_nodes(placement)
             holders = placement.live_holders
             incarnations = await self._monitor.fetch_incarnations(version.dataset_id, holders.values())
-            if incarnations.keys() != holders.keys():
+            if incarnations != audit.incarnations or incarnations.keys() != holders.keys():
                 return create_response(replace(status, is_audit_current=False))
-            if incarnations != audit.incarnations:
-                self._auditor.discard_results(version.dataset_id)
-                return create_response(replace(status, is_audit_current=False, is_audit_running=True))
             heartbeats = {
                 name: item for name, item in self._monitor.latest_heartbeats.items() if name in holders
             }
             groups = find_under_replicated_groups(placement, heartbeats) & audit.damaged_groups
+            groups.update(  # A dead holder was not listed, and may have the chunk.
+                index
+                for index in audit.damaged_groups
+                if not all(placement.members[holder].is_live for holder in placement.groups[index].holders)
+            )
             status = replace(status, under_replicated_group_count=len(groups))
         if damage := audit.damage.get(version.label):
             (await self._catalog.load_dataset(name)).find_version(str(version.number))  # Unless collected.

@@ -114,7 +114,7 @@ class ChunkStore:
         ]
 
     def read_incarnation(self, dataset_id: str) -> str:
-        """Return a value that changes with each start and quarantine, and if the directory is deleted."""
+        """The value changes at each start or deletion of the directory, and from a quarantine to its repair."""
         inode = 0
         with self.disk.guard_operation("read", self.root), contextlib.suppress(FileNotFoundError):
             inode = os.stat(f"{self.root}/{dataset_id}").st_ino
@@ -124,7 +124,8 @@ class ChunkStore:
             if not incarnation or known_inode not in (0, inode):
                 incarnation = os.urandom(INCARNATION_BYTES).hex()
             self._incarnations[dataset_id] = incarnation, inode
-        return incarnation
+        digests = b"".join(sorted(self.list_quarantined_digests(dataset_id)))
+        return blake3(incarnation.encode() + digests).hexdigest(INCARNATION_BYTES)
 
     def get_path(self, dataset_id: str, digest_hex: str) -> str:
         return f"{self.root}/{dataset_id}/{digest_hex[:2]}/{digest_hex}"
@@ -423,8 +424,6 @@ class ChunkStore:
         with self.disk.guard_operation("write", path):
             self._replace_file(path, f"{self._quarantine_directory}/{name}")
         self._quarantined_names.add(name)
-        with self._incarnation_lock:
-            self._incarnations.pop(dataset_id, None)
         logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
         self.on_quarantine(digest)
 

@@ -28,6 +28,7 @@ from pinch.server.storage.audit_endpoints import AuditEndpoints
 from pinch.server.storage.block_store import BlockStore
 from pinch.server.storage.checkpoint import Checkpoint, CheckpointFile
 from pinch.server.storage.chunk_store import ChunkStore
+from pinch.server.storage.crash_loop import record_start, record_stop
 from pinch.server.storage.endpoints import ChunkEndpoints
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.hot_chunks import HotChunks
@@ -60,6 +61,8 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
     """Serve until a failed disk has recovered. Serving stored chunks needs no metadata replica."""
     data_directory = disk.data_directory
     store = ChunkStore(data_directory, disk)
+    probation_end = record_start(data_directory, settings.tuning.failure_timeout_seconds)
+    main_task = asyncio.current_task()  # A signal cancels it.
     scrub_position = load_scrub_position(store)
     verifier = TokenVerifier(settings.public_key)
     machine_id, device_number = settings.resolve_machine_id(), data_directory.stat().st_dev
@@ -120,6 +123,8 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         async def get_heartbeat(request: web.Request) -> web.Response:
             get_claims(request).require_role("node")
             await fence.reach_epoch(get_integer_parameter(request, "epoch"))
+            if time.monotonic() < probation_end:
+                raise UnavailableError(f"{settings.name} has crashed repeatedly, and has not run for long")
             heartbeat = reconciler.create_heartbeat()
             return create_response(
                 replace(
@@ -148,6 +153,13 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         async def poll_placement() -> None:
             await asyncio.sleep(draw_backoff_seconds())
             await repeat_forever(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS)
+
+        async def wait_for_stop() -> None:
+            try:
+                await asyncio.Event().wait()
+            finally:
+                if main_task and main_task.cancelling() and not disk.failure:
+                    record_stop(data_directory)
 
         def require_lease(route: web.RouteDef) -> web.RouteDef:
             async def handle_request(request: web.Request) -> web.StreamResponse:
@@ -178,9 +190,12 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             settings, disk, verifier, routes, partial(ReadProtocol, reader), metric_sources
         ):
             logger.info("serving %s on %s", data_directory, settings.address)
+            if (seconds := probation_end - time.monotonic()) > 0:
+                logger.warning("after repeated crashes, the node answers no probe for %.0f s", seconds)
             await disk.run_until_failure(
                 [
                     reconciler.run(),
+                    wait_for_stop(),
                     checkpoints.run(),
                     revocations.run(interval_seconds),
                     repeat_forever(

@@ -2,16 +2,31 @@
 
 import time
 
-from pinch.common.errors import NotFoundError
+from pinch.common.errors import NotFoundError, UnavailableError
+from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error
 from pinch.model.messages import Incarnations, ReplicationStatus
 from pinch.model.protocol import Version
-from pinch.tools.publisher.inherited import wait_for_inherited_chunks
+from pinch.tools.publisher.inherited import MAX_REPETITION_COUNT, wait_for_inherited_chunks
 from pinch.tools.publisher.manifest_writer import ManifestWriter
 from pinch.tools.publisher.options import PublishOptions
 from pinch.tools.publisher.transfer import SourceTransfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.publisher.versions import VersionClient
+
+
+class RefusalLimit:
+    """Ends a publish whose confirmations are outdated at every commit."""
+
+    def __init__(self, timeout_seconds: float) -> None:
+        self._timeout_seconds = timeout_seconds
+        self._refusal_times: list[float] = []
+
+    def record_refusal(self, error: ConflictError) -> None:
+        self._refusal_times.append(now := time.monotonic())
+        count, seconds = len(self._refusal_times), now - self._refusal_times[0]
+        if count > MAX_REPETITION_COUNT and seconds > self._timeout_seconds:
+            raise UnavailableError(f"the commit was refused {count} times in {seconds:.0f} s: {error}")
 
 
 class ChunkConfirmer:

@@ -18,6 +18,7 @@ from pinch.model.protocol import Version
 
 POLL_INTERVAL_SECONDS = 0.5
 PATH_COUNT_FACTOR = 100
+MAX_REPETITION_COUNT = 3  # So many audits or confirmations may be outdated, however long each takes.
 
 WaitReason = Literal["node", "audit", "repair"]
 
@@ -54,7 +55,7 @@ async def _wait_for_audit(
     hashed_since: float | None,
 ) -> ReplicationStatus:
     deadlines: dict[WaitReason, float] = {}
-    since = time.monotonic()
+    since, repetition_count, is_running = time.monotonic(), 0, False
     max_audit_age_ms, max_path_count = 0, MAX_DAMAGED_PATH_COUNT
     while True:
         sent_at = time.monotonic()
@@ -65,11 +66,14 @@ async def _wait_for_audit(
         body = await metadata.send_request("GET", path, query=query, retry_seconds=timeout_seconds)
         status = decode_message(body, ReplicationStatus)
         max_audit_age_ms = int(1000 * (time.monotonic() - since))
-        if status.is_audit_running:
+        was_running, is_running = is_running, status.is_audit_running
+        if is_running:
             deadlines.pop("node", None)  # Each restart of a node during a long audit gets the whole timeout.
-            if "audit" in deadlines:  # A restarted node hashes again, which may exceed timeout_seconds.
+            # A restarted node hashes again, which may exceed timeout_seconds.
+            if "audit" in deadlines and repetition_count <= MAX_REPETITION_COUNT:
                 deadlines["audit"] += time.monotonic() - sent_at
             continue
+        repetition_count += was_running
         if wait := _find_wait(status, base, is_inherited):
             reason, problem = wait
         elif max(len(status.lost.paths), len(status.single_copy.paths)) < status.max_path_count:
@@ -114,7 +118,10 @@ def _find_wait(
         "`pinch publish --base` and its --overwrite or --remove"
     )
     if not status.is_audit_current:
-        return "node" if group_count else "audit", "no audit has confirmed them: a storage node is silent"
+        return (
+            "node" if group_count else "audit",
+            "no audit has confirmed them: a storage node is silent or restarts",
+        )
     if status.error:
         return "audit", f"its manifest cannot be audited: {status.error}"
     if (path := find_inherited_path(status.lost)) and not group_count:

@@ -34,7 +34,7 @@ from pinch.tools.datasets.fetcher import ChunkFetcher, ReaderRegistration
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import BatchProcessPool, get_default_process_count
 from pinch.tools.publisher.changes import ChangeSummary
-from pinch.tools.publisher.confirmation import ChunkConfirmer
+from pinch.tools.publisher.confirmation import ChunkConfirmer, RefusalLimit
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.digest_cache import CommitAttempt, DigestCache
 from pinch.tools.publisher.drafts import DraftContext, PublishInput, create_draft
@@ -261,6 +261,7 @@ class _Pipeline:
 
     async def _commit_version(self) -> CommitResult:
         attempt_seconds = 0.0  # The duration of the last conflicting attempt, whose lease may have expired.
+        refusals = RefusalLimit(self._options.timeout_seconds)
         prepare_commit = partial(self._prepare_commit, uuid.uuid4().hex)
         while True:
             self._options.report_progress("waiting for other publishes", 0, 0)
@@ -280,13 +281,14 @@ class _Pipeline:
                 return result
             except StaleEpochError:
                 await self._transfer.uploader.refresh_placement()
-            except ConflictError:
+            except ConflictError as error:
                 attempt_seconds = time.monotonic() - started_at
                 # Registering rewrites the dataset's record, which would fail the others' transactions.
                 versions = await self._versions.fetch_versions()
                 if isinstance(request, Version) or all(
                     version.number <= (request.latest_number or 0) for version in versions
                 ):
+                    refusals.record_refusal(error)
                     await self._renew_registration()
 
     async def _send_commit(self, request: CommitRequest) -> CommitResult:

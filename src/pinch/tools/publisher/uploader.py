@@ -56,7 +56,7 @@ class _Progress:
     """Of one operation on the owners of some buckets."""
 
     started_at: float = 0
-    durations: list[float] = field(default_factory=list)  # Of the nodes that have succeeded.
+    durations: dict[str, float] = field(default_factory=dict)  # Of the nodes that have succeeded, by name.
     pending_names: set[str] = field(default_factory=set)
 
 
@@ -196,12 +196,13 @@ class Uploader:
                         ) from None
                     done.update(confirmations)
             progress.pending_names.discard(member.name)
-            progress.durations.append(time.monotonic() - progress.started_at)
+            progress.durations[member.name] = seconds = time.monotonic() - progress.started_at
+            self._stragglers.record_duration(member.name, seconds)
 
         node_slots = asyncio.Semaphore(NODE_CONCURRENCY)
         deadline = None
         while True:
-            placement = self.placement
+            self._stragglers.record_placement(placement := self.placement)
             pending: dict[Member, list[Confirmation]] = {}
             for bucket in buckets:
                 for index, owner_epoch in get_bucket_group(placement, bucket).owners.items():
@@ -210,7 +211,7 @@ class Uploader:
                         pending.setdefault(member, []).append(confirmation)
             names = {member.name for member in pending}
             if not names <= progress.pending_names:  # A new owner is not late for the earlier attempts.
-                progress.started_at, progress.durations = time.monotonic(), []
+                progress.started_at, progress.durations = time.monotonic(), {}
             progress.pending_names = names
             tasks = {
                 asyncio.create_task(capture_error(apply_to_node(member, items, placement.epoch))): member.name

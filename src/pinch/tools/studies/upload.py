@@ -20,6 +20,7 @@ from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
 from pinch.model.studies import Attempt
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.process_pool import BatchProcessPool, get_default_process_count
+from pinch.tools.publisher.confirmation import RefusalLimit
 from pinch.tools.publisher.digest_cache import DigestCache
 from pinch.tools.publisher.provenance import DEPENDENCIES_PREFIX, create_item
 from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
@@ -123,7 +124,7 @@ def upload_results(
             pages = (ChunkReference(digest, len(data)) for digest, data in manifest.pages.iterate_items())
             await gather_all([transfer.upload_pages(pages), transfer.upload_missing_chunks(chunks)])
             confirmations: set[Confirmation] = set()
-            confirmed_at = time.monotonic()
+            confirmed_at, refusals = time.monotonic(), RefusalLimit(task.timeout_seconds)
             while True:
                 epoch, missing = await uploader.confirm_chunks(manifest.chunks, confirmations, upload_epoch)
                 if missing:
@@ -145,7 +146,8 @@ def upload_results(
                     return
                 except StaleEpochError:
                     await uploader.refresh_placement()
-                except ConflictError:  # A collection has begun, or a copy may have been lost.
+                except ConflictError as error:  # A collection has begun, or a copy may have been lost.
+                    refusals.record_refusal(error)
                     registration = await prepare_upload()
                     await uploader.refresh_placement()
                     confirmations.clear()
