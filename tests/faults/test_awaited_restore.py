@@ -156,7 +156,11 @@ def test_outdated_catalog_does_not_catch_up_with_the_epoch_of_the_nodes(
         cluster.start_node(name)
 
     wait_until(lambda: "outdated disks" in cluster.run_pinch("cluster", "status", check=False).stderr)
-    for arguments in (("node", "drain", "storage-0"), ("publish", write_tree(tmp_path / "new", {}), "study")):
+    for arguments in (
+        ("node", "drain", "storage-0"),
+        ("publish", write_tree(tmp_path / "new", {}), "study"),
+        ("metadata", "backup", tmp_path / "outdated.backup"),
+    ):
         result = cluster.run_pinch(*arguments, check=False)
         assert (result.returncode, "outdated disks" in result.stderr) == (1, True), result.stderr
     assert call_cluster(fetch_placement, cluster.config).epoch < epoch

@@ -318,15 +318,46 @@ def test_pending_results_survive_a_restore_from_a_backup(create_cluster, tmp_pat
     bootstrap_replicas(cluster, cluster.metadata_names)
     restore_backup(cluster, backup)
     study.finish_task(earlier)
-    study.finish_task(later, status=74)
+    study.finish_task(later)
     cluster.run_pinch("metadata", "allow-gc")
     cluster.run_pinch("gc", study.name)
-    study.commit_results("--expect", 2)
-    assert study.read_files() == {"saved/large": create_sequence(1), "earlier/large": create_sequence(2)}
+    study.commit_results("--expect", 3)
+    assert study.read_files() == {
+        "saved/large": create_sequence(1),
+        "earlier/large": create_sequence(2),
+        "later/out": b"1\n",
+    }
+
+
+def test_newest_attempt_of_each_task_continues_through_a_restore(create_cluster, tmp_path):
+    cluster = create_cluster(2, task_timeout_seconds=12)
+    study, new_study = create_study(cluster, tmp_path), create_study(cluster, tmp_path)
+    for name in ("rerun", "rerun", "twice"):
+        study.run_task(name, "put old out")
+    backup = write_backup(cluster, tmp_path / "backups")
+    study.call_command("discard", "--task", "rerun")  # Its next attempt has a lower number than the backup's.
+    names = ("rerun", "twice", "twice", "overtaken", "discarded")
+    rerun, superseded, newest, overtaken, discarded = (
+        study.start_task(name, "put new out") for name in names
+    )
+    first = new_study.start_task("first", "seq 1 3000 > large")
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup)
+    study.run_task("overtaken", "put newer out")
+    study.assert_commit_refused("rerun (running)", "--expect", 3)
+    wait_until(lambda: study.get_states().get("discarded") == "running")
+    study.call_command("discard", "--task", "discarded")
+    for process, status in ((rerun, 0), (newest, 0), (superseded, 74), (overtaken, 74), (discarded, 74)):
+        study.finish_task(process, status)
+    study.commit_results("--expect", 3)
+    assert study.read_files() == {"rerun/out": b"new\n", "twice/out": b"new\n", "overtaken/out": b"newer\n"}
+    new_study.finish_task(first)
+    new_study.commit_results("--expect", 1)
+    assert new_study.read_files() == {"first/large": create_sequence(1)}
 
 
 def test_errors_name_the_remedy_if_a_restored_result_was_collected(create_cluster, tmp_path):
-    cluster = create_cluster(2, embedded_metadata=False)
+    cluster = create_cluster(2, embedded_metadata=False, task_timeout_seconds=9)
     study = create_study(cluster, tmp_path)
     study.run_task("task", "seq 1 3000 > large")
     backup = write_backup(cluster, tmp_path / "backups")

@@ -1,16 +1,19 @@
 """An append waits for an audit in which every live holder has listed its files."""
 
+import math
 import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import replace
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError
+from pinch.model.balancing import update_placement
 from pinch.model.membership import add_nodes
-from pinch.model.messages import ChunkDamage, ReplicationStatus
+from pinch.model.messages import ChunkDamage, Heartbeat, ReplicationStatus
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata import replication_endpoints
 from pinch.server.metadata.auditor import DatasetAudit
@@ -71,6 +74,23 @@ async def test_audit_is_outdated_by_the_loss_of_a_node_or_its_files(
     assert not (await fetch_status(endpoints, 3_600_000)).is_audit_current
     with pytest.raises(error_type):
         await endpoints.check_copies("", status.incarnations, 1)
+
+
+async def test_loss_is_not_final_while_a_holder_that_answers_still_counts_as_dead(monkeypatch):
+    members = [Member(name, f"{name}:1", name, True) for name in "abc"]
+    placement = update_placement(
+        add_nodes(Placement(), members), [*members[:2], replace(members[2], is_live=False)]
+    )
+    index = min(placement.migrating_groups)
+    incarnations = {"a": "1", "b": "1"}
+    audit = DatasetAudit(math.inf, {}, True, damaged_groups={index}, incarnations=incarnations)
+    endpoints = create_endpoints(monkeypatch, incarnations, lambda *_: audit)
+    endpoints._fence.placement = endpoints._fence.refresh_placement.return_value = placement
+    endpoints._monitor.latest_heartbeats = endpoints._monitor.probe_nodes.return_value = {
+        name: Heartbeat(name, len(placement.groups), {}, [], 0, 0, "") for name in "abc"
+    }
+    status = await fetch_status(endpoints, 0)
+    assert (status.is_audit_current, status.under_replicated_group_count) == (True, 1)
 
 
 async def wait_for_audits(monkeypatch, outcomes):

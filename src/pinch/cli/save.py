@@ -152,5 +152,6 @@ def command(
             process_count=processes,
             timeout_seconds=timeout,
             create_writer=lambda database, metadata: SaveWriter(plan, writer, database),
+            origin_digest=directory.run.manifest_digest if plan.has_origin else "",
         )
         publish_and_print(source, name, options, as_json)

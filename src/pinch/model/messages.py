@@ -275,6 +275,7 @@ class AttemptEnd(msgspec.Struct, frozen=True):
     task_name: str
     outcome: Outcome
     commit: CommitRequest | None = None  # Describes the results of an attempt that has succeeded.
+    dataset_id: str = ""  # That has the results' chunks. A study that a restore has lost gets another ID.
 
 
 class CommitResult(msgspec.Struct, frozen=True):

@@ -91,9 +91,17 @@ class AttemptRequest(msgspec.Struct, frozen=True):
 
 
 class Attempt(msgspec.Struct, frozen=True):
-    number: int
+    number: Count  # As for versions, those after a restore exceed all earlier ones.
     user: str
     renewal_interval_seconds: float
+    started_at: Seconds = 0  # As in its TaskRecord.
+
+
+class AttemptRestoration(msgspec.Struct, frozen=True):
+    """Registers an attempt again, whose record a restore has lost."""
+
+    request: AttemptRequest
+    attempt: Attempt
 
 
 def validate_task_name(name: str) -> str:

@@ -8,6 +8,7 @@ so that an earlier request's delayed transaction fails.
 """
 
 import asyncio
+import contextlib
 import functools
 import re
 import time
@@ -61,6 +62,7 @@ class PublishRecord(msgspec.Struct, frozen=True):
     first_number: int
     subject: str
     started_at: float  # Unix time, for people only.
+    base_number: int | None = None  # Of a version that it needs. With 0, it needs any one.
 
 
 class DatasetRecord(msgspec.Struct, frozen=True):
@@ -256,9 +258,17 @@ class Catalog:
 
     @_serialize_by_dataset
     async def register_publish(
-        self, name: str, publish_id: str, subject: str, guard: RequestGuard | None = None
+        self,
+        name: str,
+        publish_id: str,
+        subject: str,
+        guard: RequestGuard | None = None,
+        base: str | None = None,
     ) -> tuple[DatasetRecord, Placement]:
-        """Exclude garbage collection, and move to an epoch in which no earlier collection can delete."""
+        """Exclude garbage collection, and move to an epoch in which no earlier collection can delete.
+
+        It also excludes the deletion of the version `base` or, if that is empty, of the only version.
+        """
         while True:
             dataset = await self._read_dataset(name)
             placement_revision, placement = await self._load_placement()
@@ -271,6 +281,10 @@ class Catalog:
             evicted = dict(dataset.record.evicted_publishes)
             new_publish = PublishRecord(dataset.record.next_number, subject, time.time())
             publishes.setdefault(publish_id, evicted.pop(publish_id, new_publish))
+            base_number = None if base is None else 0
+            with contextlib.suppress(NotFoundError):  # The publisher reports that.
+                base_number = dataset.find_version(base).version.number if base else base_number
+            publishes[publish_id] = replace(publishes[publish_id], base_number=base_number)
             if len(publishes) > MAX_PUBLISH_COUNT:
                 del publishes[next(iter(publishes))]
             record = replace(dataset.record, publishes=publishes, evicted_publishes=evicted)
@@ -456,6 +470,7 @@ class Catalog:
                 )
             expected_revisions = {dataset.key: dataset.revision}
             if not force:
+                _check_publishes(dataset, number)
                 await check_deletion_hold(self._store, name, number, self._get_cluster_time())
                 expected_revisions[admission_key] = admission.revision if admission else ABSENT
             changed = replace(
@@ -572,6 +587,16 @@ class Catalog:
         values = {key: msgspec.msgpack.encode(value) for key, value in puts.items()}
         guard = guard or RequestGuard(self._store)
         return await guard.commit(Transaction(expected_revisions, values, deletes), result)
+
+
+def _check_publishes(dataset: DatasetSnapshot, number: int) -> None:
+    """Raise ConflictError if a registered publish needs the version `number`."""
+    numbers = (number, 0) if len(dataset.versions) == 1 else (number,)
+    if publishes := [item for item in dataset.record.publishes.values() if item.base_number in numbers]:
+        raise ConflictError(
+            f"{dataset.name}@{number} is the base of {len(publishes)} unfinished publish(es), of "
+            f"{_list_subjects(publishes)}: wait for them, or pass --force, after which they fail"
+        )
 
 
 def _describe_silent_runs(runs: Collection[RunRegistrationRecord]) -> str:

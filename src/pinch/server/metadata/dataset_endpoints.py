@@ -164,7 +164,7 @@ class DatasetEndpoints:
             )
 
         dataset, placement = await self._catalog.register_publish(
-            name, publish_id, claims.subject, get_request_guard(replay_result)
+            name, publish_id, claims.subject, get_request_guard(replay_result), request.query.get("base")
         )
         return create_registration(PublishGrant.from_record(dataset, publish_id), placement, dataset)
 

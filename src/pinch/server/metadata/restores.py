@@ -66,11 +66,15 @@ async def check_collection_hold(store: KeyValueStore) -> None:
         )
 
 
+async def read_deletion_hold(store: KeyValueStore) -> DeletionHold | None:
+    record = await store.get(DELETION_HOLD_KEY)
+    return msgspec.msgpack.decode(record.value, type=DeletionHold) if record else None
+
+
 async def check_deletion_hold(store: KeyValueStore, dataset_name: str, number: int, now: float) -> None:
     """A run registers again at its next renewal, but a suspended one only when it resumes."""
-    if (record := await store.get(DELETION_HOLD_KEY)) is None:
+    if (hold := await read_deletion_hold(store)) is None:
         return
-    hold = msgspec.msgpack.decode(record.value, type=DeletionHold)
     expires_at = hold.restored_at + CAPABILITY_LIFETIME_SECONDS
     if number < hold.first_number and now < expires_at:
         restore_date, expiry_date = (

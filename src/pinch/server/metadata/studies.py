@@ -1,17 +1,20 @@
 """The tasks of studies, one record each. Tasks compare the dataset's record, but never rewrite it."""
 
+import math
 from collections.abc import Awaitable, Callable
 from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from pinch.common.errors import NotFoundError, UsageError
+from pinch.common.errors import NotFoundError, UnavailableError, UsageError
 from pinch.model.messages import AttemptEnd
 from pinch.model.ownership import Placement
 from pinch.model.studies import (
+    Attempt,
     AttemptRequest,
     Seal,
+    StudyState,
     Task,
     TaskRecord,
     TaskResult,
@@ -21,10 +24,35 @@ from pinch.model.studies import (
 )
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, decode_record
 from pinch.server.metadata.deduplication import RequestGuard
+from pinch.server.metadata.restores import (
+    EPOCHS_PER_GENERATION,
+    VERSIONS_PER_GENERATION,
+    get_first_version_number,
+    read_deletion_hold,
+)
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
 
 encode_record = msgspec.msgpack.encode
 FORMAT_VERSION: Literal[1] = 1
+RENEWALS_PER_TIMEOUT = 4
+
+
+def _is_restorable(
+    attempt: Attempt, attempt_id: str, record: TaskRecord | None, study: StudyState, epoch: int
+) -> bool:
+    """Return whether `attempt` began before a restore, and has been neither superseded nor discarded."""
+    generation, current_generation = attempt.number // VERSIONS_PER_GENERATION, epoch // EPOCHS_PER_GENERATION
+    if generation >= current_generation:
+        return False
+    if record is None:  # The restore has set the count, unless it has lost the whole study.
+        return study.change_count in (0, current_generation * EPOCHS_PER_GENERATION)
+    if record.attempt_id == attempt_id:
+        return record.outcome is None
+    # A discard restarts the numbers, but not the times.
+    return (record.attempt_number // VERSIONS_PER_GENERATION, record.started_at) < (
+        generation,
+        attempt.started_at,
+    )
 
 
 class StudyRegistry:
@@ -54,33 +82,55 @@ class StudyRegistry:
         return "lost" if self._get_time() - record.renewed_at > self.timeout_seconds else "running"
 
     async def begin_attempt(
-        self, name: str, attempt_id: str, request: AttemptRequest, user: str, guard: RequestGuard
-    ) -> int:
-        """Supersede the task's earlier attempt, and return the new one's number."""
+        self,
+        name: str,
+        attempt_id: str,
+        request: AttemptRequest,
+        user: str,
+        guard: RequestGuard,
+        lost_attempt: Attempt | None = None,
+    ) -> Attempt:
+        """Supersede the task's earlier attempt. With lost_attempt, the new one keeps its number and time."""
         task_name = validate_task_name(request.task_name)
         while True:
             dataset = await self._catalog.load_dataset(name)
-            key = dataset.get_task_key(task_name)
+            epoch, now = (await self._catalog.read_placement()).epoch, self._get_time()
+            key, number, started_at = dataset.get_task_key(task_name), get_first_version_number(epoch), now
             puts: dict[str, bytes] = {}
+            earlier = None
             if stored := await self._store.get(key):
                 earlier = decode_record(stored, TaskRecord)
                 if request.refusal and earlier.outcome is None:
                     raise UsageError(f"the task {task_name!r} of {name} has an unfinished attempt")
-                number, result = earlier.attempt_number + 1, earlier.result
+                number = max(earlier.attempt_number + 1, number)
+                started_at = max(math.nextafter(earlier.started_at, math.inf), now)
                 expected_revisions = {key: stored.revision}
             else:
-                number, result = 1, None
                 expected_revisions, puts = await self._exclude_nesting(dataset, task_name)
+            if lost_attempt:
+                if not _is_restorable(lost_attempt, attempt_id, earlier, dataset.record.study, epoch):
+                    raise NotFoundError(f"no restore has lost this attempt of the task {task_name!r}")
+                number, started_at = lost_attempt.number, lost_attempt.started_at
+                expected_revisions[dataset.key] = dataset.revision
             if dataset.revision == ABSENT:
                 expected_revisions[dataset.key], puts[dataset.key] = ABSENT, encode_record(dataset.record)
-            now, outcome = self._get_time(), request.refusal
+            outcome, result = request.refusal, earlier.result if earlier else None
             puts[key] = encode_record(
                 TaskRecord(
-                    FORMAT_VERSION, number, attempt_id, user, request.machine, now, now, outcome, result
+                    FORMAT_VERSION,
+                    number,
+                    attempt_id,
+                    user,
+                    request.machine,
+                    started_at,
+                    now,
+                    outcome,
+                    result,
                 )
             )
-            if await guard.commit(Transaction(expected_revisions, puts), number):
-                return number
+            attempt = Attempt(number, user, self.timeout_seconds / RENEWALS_PER_TIMEOUT, started_at)
+            if await guard.commit(Transaction(expected_revisions, puts), attempt):
+                return attempt
 
     async def _exclude_nesting(
         self, dataset: DatasetSnapshot, task_name: str
@@ -155,6 +205,8 @@ class StudyRegistry:
         while True:
             dataset = await self.load_study(name)
             record, key, revision = await self._load_attempt(dataset, end.task_name, attempt_id)
+            if end.dataset_id not in ("", dataset.record.dataset_id):
+                raise NotFoundError(f"a restore has replaced the study {name!r} during the upload")
             expected_revisions, result = {key: revision}, record.result
             if commit := end.commit:
                 assert replicate_manifest is not None
@@ -168,6 +220,10 @@ class StudyRegistry:
 
     async def seal_batch(self, name: str) -> Seal:
         """A repeated request only seals a further batch."""
+        hold = await read_deletion_hold(self._store)
+        hold_seconds = self.timeout_seconds / (RENEWALS_PER_TIMEOUT - 1)
+        if hold and 0 <= self._get_time() - hold.restored_at < hold_seconds:
+            raise UnavailableError(f"running tasks register again within {hold_seconds:.0f} s of a restore")
         while True:
             dataset = await self.load_study(name)
             study = dataset.record.study

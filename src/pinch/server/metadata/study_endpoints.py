@@ -6,17 +6,20 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from pinch.common.transport.client import decode_message
 from pinch.common.transport.server import NAME, create_response, get_claims, read_message
 from pinch.common.transport.tokens import TokenSigner
 from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
-from pinch.model.studies import MAX_DISCARD_COUNT, MAX_TASK_NAME_BYTES, Attempt, AttemptRequest, Study
+from pinch.model.studies import (
+    MAX_DISCARD_COUNT,
+    MAX_TASK_NAME_BYTES,
+    AttemptRequest,
+    AttemptRestoration,
+    Study,
+)
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.dataset_endpoints import MAX_COMMIT_BYTES, authorize_dataset
 from pinch.server.metadata.deduplication import RequestGuard, get_request_guard
 from pinch.server.metadata.studies import StudyRegistry
-
-RENEWALS_PER_TIMEOUT = 4
 
 TaskNames = Annotated[list[str], msgspec.Meta(max_length=MAX_DISCARD_COUNT)]
 
@@ -40,6 +43,7 @@ class StudyEndpoints:
             web.get(f"/v1/studies/{NAME}", self._get_study),
             web.put(attempt_path, self._begin_attempt),
             web.post(f"{attempt_path}/renewal", self._renew_attempt),
+            web.post(f"{attempt_path}/restoration", self._restore_attempt),
             web.post(f"{attempt_path}/end", self._end_attempt),
             web.post(f"/v1/studies/{NAME}/uploads", self._prepare_upload),
             web.post(f"/v1/studies/{NAME}/seals", self._seal_batch),
@@ -58,17 +62,18 @@ class StudyEndpoints:
     async def _begin_attempt(self, request: web.Request) -> web.Response:
         name, user = authorize_dataset(request, "publish"), get_claims(request).subject
         message = await read_message(request, AttemptRequest)
+        attempt_id, guard = request.match_info["attempt_id"], get_request_guard()
+        return create_response(await self._registry.begin_attempt(name, attempt_id, message, user, guard))
 
-        def create_attempt(number: int) -> web.Response:
-            return create_response(
-                Attempt(number, user, self._registry.timeout_seconds / RENEWALS_PER_TIMEOUT)
+    async def _restore_attempt(self, request: web.Request) -> web.Response:
+        name, user = authorize_dataset(request, "publish"), get_claims(request).subject
+        message = await read_message(request, AttemptRestoration)
+        attempt_id, guard = request.match_info["attempt_id"], get_request_guard()
+        return create_response(
+            await self._registry.begin_attempt(
+                name, attempt_id, message.request, user, guard, message.attempt
             )
-
-        async def replay_result(result: bytes) -> web.Response:
-            return create_attempt(decode_message(result, int))
-
-        attempt_id, guard = request.match_info["attempt_id"], get_request_guard(replay_result)
-        return create_attempt(await self._registry.begin_attempt(name, attempt_id, message, user, guard))
+        )
 
     async def _renew_attempt(self, request: web.Request) -> web.Response:
         name = authorize_dataset(request, "publish")

@@ -114,7 +114,7 @@ class ChunkStore:
         ]
 
     def read_incarnation(self, dataset_id: str) -> str:
-        """The value changes at each start or deletion of the directory, and from a quarantine to its repair."""
+        """The value changes at a start or the directory's deletion, and from a quarantine to its repair."""
         inode = 0
         with self.disk.guard_operation("read", self.root), contextlib.suppress(FileNotFoundError):
             inode = os.stat(f"{self.root}/{dataset_id}").st_ino

@@ -106,7 +106,6 @@ async def restore_backup(
         key: _fence_publishes(value, placement.epoch)
         for key, value in backup.select_records("datasets/").items()
     }
-    now = (await fetch_revocations(metadata)).cluster_time or time.time()
     query = {"restore_id": uuid.uuid4().hex}
     await metadata.send_request("POST", "/v1/records", {RESTORE_ID_KEY: query["restore_id"].encode()})
     current = await fetch_backup(metadata)  # A concurrent restore has been able to write until now.
@@ -117,9 +116,6 @@ async def restore_backup(
         # The deletion hold stands for all runs, and those of the backup have mostly ended.
         **dict.fromkeys(backup.select_records("runs/")),
         **encode_revocations(latest.revocations),
-        DELETION_HOLD_KEY: msgspec.msgpack.encode(
-            DeletionHold(now, get_first_version_number(placement.epoch))
-        ),
         COLLECTION_HOLD_KEY: backup.date.encode(),
     }
     # Replicas cache versions and revocations by the revisions of these keys, which therefore follow them.
@@ -134,6 +130,9 @@ async def restore_backup(
     for batch in (*_split_into_transactions(marker | contents), *_split_into_transactions(indexes)):
         await metadata.send_request("POST", "/v1/records", batch, query=query)
     await wait_for_lease_expiry()
+    now = (await fetch_revocations(metadata)).cluster_time or time.time()
+    hold = DeletionHold(now, get_first_version_number(placement.epoch))
+    last_batch[DELETION_HOLD_KEY] = msgspec.msgpack.encode(hold)
     await metadata.send_request("POST", "/v1/records", last_batch, query=query)
     return RestoreResult(backup, placement)
 

@@ -43,5 +43,6 @@ class PublishOptions(NamedTuple):
     check_base: Callable[[VersionTree], Awaitable[None]] | None = None  # Called with each base. It may raise.
     # Instead of `derivation`: the writer derives the version from the latest one, if there is any.
     create_writer: Callable[[sqlite3.Connection, MetadataClient], DerivedManifestWriter] | None = None
+    origin_digest: str = ""  # The manifest digest of a version that the writer reads.
     # Called while the publish is still registered: until then, a retry finds its version.
     acknowledge: Callable[[PublishResult], None] = lambda result: None

@@ -98,7 +98,8 @@ def publish_source(
 
         async def publish_files(metadata: MetadataClient) -> PublishResult:
             pool = BatchProcessPool(config, metadata, process_count)
-            client = RegistrationClient(metadata, dataset_name, reserved_id, options.timeout_seconds)
+            base = derivation.base if derivation else options.origin_digest if options.create_writer else None
+            client = RegistrationClient(metadata, dataset_name, reserved_id, options.timeout_seconds, base)
             await client.register_publish()
             result = await _Pipeline(
                 PublishInput(source, files, database, cache, options), pool, client

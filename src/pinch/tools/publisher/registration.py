@@ -18,8 +18,15 @@ class RegistrationClient:
     registration: PublishRegistration  # The last response to register_publish.
 
     def __init__(
-        self, metadata: MetadataClient, dataset_name: str, publish_id: str, timeout_seconds: float
+        self,
+        metadata: MetadataClient,
+        dataset_name: str,
+        publish_id: str,
+        timeout_seconds: float,
+        base: str | None = None,
     ) -> None:
+        """`base` names a version that must not be deleted meanwhile. If it is empty, any one suffices."""
+        self._query = {} if base is None else {"base": base}
         self.dataset_name = dataset_name
         self.publish_id = publish_id
         self.path = get_registration_path(dataset_name, publish_id)
@@ -28,7 +35,7 @@ class RegistrationClient:
 
     async def register_publish(self) -> None:
         body = await self._metadata.send_request(
-            "PUT", self.path, retry_seconds=self._timeout_seconds, waits_for_start=True
+            "PUT", self.path, query=self._query, retry_seconds=self._timeout_seconds, waits_for_start=True
         )
         self.registration = decode_message(body, PublishRegistration)
 

@@ -9,6 +9,7 @@ import select
 import signal
 import socket
 import threading
+from collections.abc import Callable
 from typing import NoReturn
 
 import msgspec
@@ -20,7 +21,7 @@ from pinch.common.system.resources import get_memory_limit
 from pinch.common.transport.tasks import capture_error
 from pinch.common.transport.tls import create_client_context
 from pinch.model.messages import AttemptEnd
-from pinch.model.studies import MAX_FAILURE_CHARACTERS, Attempt, AttemptRequest, Outcome
+from pinch.model.studies import MAX_FAILURE_CHARACTERS, Attempt, AttemptRequest, AttemptRestoration, Outcome
 from pinch.tools.studies.messages import RunEnd, RunStart, TaskIdentity
 from pinch.worker.agent.metadata_client import MetadataClient
 from pinch.worker.ipc.memory_access import mark_as_infrastructure
@@ -37,6 +38,8 @@ INTERRUPTION_FAILURE = "a signal has interrupted the task before its results wer
 
 
 class AttemptProcess:
+    _attempt: Attempt  # Once it has begun.
+
     def __init__(
         self,
         config: ClientConfig,
@@ -57,7 +60,7 @@ class AttemptProcess:
     def serve_launcher(self) -> None:
         mark_as_infrastructure()
         try:
-            attempt = asyncio.run(self._begin_attempt())
+            self._attempt = attempt = asyncio.run(self._begin_attempt())
         except PinchError as error:
             self._exit_process(error)
         threading.Thread(target=self._watch_launcher, args=[attempt], daemon=True).start()
@@ -79,7 +82,12 @@ class AttemptProcess:
             registration = (
                 self._registration if end.outcome.wall_seconds < MAX_REGISTRATION_AGE_SECONDS else None
             )
-            upload_results(self._config, self._task, attempt, end, log_descriptor, registration)
+            registrations = iter([registration])  # One from before a restore may be of a lost study.
+            self._call_across_restore(
+                lambda: upload_results(
+                    self._config, self._task, attempt, end, log_descriptor, next(registrations, None)
+                )
+            )
         except (PinchError, OSError) as error:
             is_unavailable = isinstance(error, UnavailableError)
             text = f"cannot record the task's results: {error}".encode(errors="backslashreplace").decode()
@@ -96,7 +104,7 @@ class AttemptProcess:
         poller.register(self._launcher, select.POLLRDHUP)
         while not (events := poller.poll(1000 * attempt.renewal_interval_seconds * random.uniform(0.8, 1))):
             with contextlib.suppress(PinchError):  # A superseded analysis is not interrupted.
-                self._send_request("/renewal", self._task.task_name)
+                self._call_across_restore(lambda: self._send_request("/renewal", self._task.task_name))
         if not events[0][1] & select.POLLHUP:  # The launcher has got a signal, and awaits the outcome.
             outcome = msgspec.structs.replace(
                 self._outcome, exit_status=os.EX_IOERR, failure=INTERRUPTION_FAILURE
@@ -136,12 +144,26 @@ class AttemptProcess:
     def _record_failure(self, outcome: Outcome) -> bool:
         """Return False if the attempt has ended already, or is superseded."""
         try:
-            self._send_request("/end", AttemptEnd(self._task.task_name, outcome))
+            self._call_across_restore(
+                lambda: self._send_request("/end", AttemptEnd(self._task.task_name, outcome))
+            )
         except NotFoundError:
             return False
         except PinchError as error:
             print_notice(f"cannot record the task's failure, so it will be shown as lost: {error}")
         return True
+
+    def _call_across_restore(self, function: Callable[[], object]) -> None:
+        """If the attempt is unknown because a restore has lost it, register it and repeat the call."""
+        try:
+            function()
+        except NotFoundError as error:
+            request = AttemptRequest(self._task.task_name, self._machine)
+            try:
+                self._send_request("/restoration", AttemptRestoration(request, self._attempt))
+            except PinchError:
+                raise error from None
+            function()
 
     def _send_request(self, path_suffix: str, message: object) -> bytes:
         async def send_request() -> bytes:

@@ -115,6 +115,7 @@ def upload_results(
                 lambda *_: None,
             )
             uploader, upload_epoch = transfer.uploader, registration.placement.epoch
+            dataset_id = registration.dataset_id
             is_small = files.size <= MAX_DEFERRED_BYTES
             await transfer.upload_source(
                 None, is_small
@@ -140,7 +141,8 @@ def upload_results(
                 )
                 try:
                     await send_request(
-                        f"{task.attempt_path}/end", AttemptEnd(task.task_name, end.outcome, commit)
+                        f"{task.attempt_path}/end",
+                        AttemptEnd(task.task_name, end.outcome, commit, dataset_id),
                     )
                     connecting.cancel()
                     return
