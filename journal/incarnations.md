@@ -18,7 +18,8 @@ incarnation under which they were counted.
 | The publisher confirms again after the commit | The version would be visible with one copy |
 | **Each node names its incarnation, and the replica compares** | Chosen. It needs no clock and no history in the replica |
 
-An incarnation is a random value in a node's memory, for one dataset. It changes at each start, with each quarantine, and if the dataset's directory is deleted.
+An incarnation is a random value in a node's memory, for one dataset. It changes at each start, and if the dataset's directory is deleted. It also covers the
+dataset's quarantined chunks, so it returns to its earlier value after their repair: a scrub that keeps finding damage would otherwise outdate every audit.
 
 - A confirmation's response has the value from before the node examined its files.
 - An audit for a publisher reads the values of all live holders, and then the versions. A version that it has not seen was therefore committed
@@ -30,6 +31,8 @@ An incarnation is a random value in a node's memory, for one dataset. It changes
 
 A node does not notice a single file that is deleted from outside. So the replica also refuses a commit if a complete audit has found new damage since the
 confirmation. That age is exact across retries, since each request states its first attempt's time on the replica's clock.
+
+After four refusals that span `--timeout`, the command exits with 69 and names the node.
 
 ## What remains
 

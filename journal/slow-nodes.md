@@ -62,3 +62,20 @@ A silent node stays within its target of 0.5 s. A kill adds 0.04 to 0.15 s to th
 
 1. Tell new runs the named nodes at admission, which would save their first slow read.
 2. Probe slow nodes first in a large cluster, from the runs' reports.
+
+## A late node must be no worse than a dead one
+
+**Invariant.** One node or machine that is late, unreachable from the publisher or in a crash loop delays a commit by a bounded time, and fails none.
+
+| State | What a publisher does |
+|---|---|
+| It misses the probes' timeout, but answers | Its audit and its commit wait for that node while it is live and has answered within 20 s. The cluster's own audit does not, so the status stays quick |
+| Only the publisher finds it slow or silent | It reports the node, and new chunks bypass it. The nodes of one partition count as one, for the publisher's comparison and for the replicas' limit |
+| It is the only node that an operation awaits | It is reported after a quarter of `--timeout`, or after 2 s if a node of its partition has been avoided |
+| It crashes repeatedly | It answers no probe until it has run for longer than before, so it is dead and is replaced |
+
+| Option | Result |
+|---|---|
+| Declare a late node dead | A congested link would start the repair of terabytes over that link's neighbours, and an append would wait for it |
+| The replicas count a node's restarts | One that has started since has no history, and would revive the node each second |
+| Divide each duration by the bytes sent | Concurrent batches queue at a large disk's link, so equal requests take longer there. Its duration is instead compared by its share of the groups, or with another large disk's |

@@ -15,17 +15,12 @@ until its first poll.
 - A storage node asks the replicas and three storage nodes before it listens.
 - A cache node refuses reads 20 s after its last answer from a replica or a storage node. Its readers then use storage nodes.
 
-## Proof
+An isolated storage node still served the token without a bound, and a test asserted that. Storage nodes now have a [lease](../revocation.md#leases-without-replicas) too.
 
-The rest cannot be fixed. A storage node that only workers reach, or such a group of them, has missed the revocation. It receives the same
-messages as the survivor of an outage of the replicas and the other storage nodes. In a cluster of two storage nodes, that is one lost node
-during a metadata outage, and running jobs must continue through both. Serving is required in one history and forbidden in the other, and the
-promise that a running job survives comes first. Making `revoke` fail until every node confirms would not stop those reads, and would fail whenever a machine is off.
-
-**Test.** `tests/faults/test_revocation_faults.py`. Its last test is the expected failure for the isolated node.
+**Test.** `tests/faults/test_revocation_faults.py`.
 
 **Cost.** `revoke` takes 3 s instead of 2 with a silent node, and at most 10 s. A storage node listens up to 4 s later while the replicas have no
-quorum. By reading, during an outage each node sends at most 3 requests in 5 s, to random storage nodes, whatever the cluster's size. Each response
+quorum. By reading, during an outage each node sends at most 4 requests in 5 s, to random storage nodes, whatever the cluster's size. Each response
 has all revocations, and an idle connection closes after 60 s. Nodes accept revocations from any storage node, as a restore does.
 
 Any tester, reviewer or developer that this file credits was a model.
