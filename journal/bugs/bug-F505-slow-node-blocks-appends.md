@@ -11,6 +11,6 @@
 
 **Fix.** [The rules for late nodes](../slow-nodes.md#a-late-node-must-be-no-worse-than-a-dead-one), which also cover a crash loop.
 
-**Cost.** An append waits several of a late node's round trips. A node that has crashed three times within a minute counts as dead for up to 35 s after its start.
+**Cost.** An append waits several of a late node's round trips. A node that has crashed three times within a minute answers no probe for up to 35 s after its start, and up to 60 s after further crashes.
 
 **Test.** `tests/faults/test_late_nodes.py` and `tests/unit/test_stragglers.py`.

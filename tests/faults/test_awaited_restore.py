@@ -160,6 +160,9 @@ def test_outdated_catalog_does_not_catch_up_with_the_epoch_of_the_nodes(
         ("node", "drain", "storage-0"),
         ("publish", write_tree(tmp_path / "new", {}), "study"),
         ("metadata", "backup", tmp_path / "outdated.backup"),
+        ("tag", "study@1", "submitted"),
+        ("delete", "study@1"),
+        ("token", "revoke", "--user=user1"),
     ):
         result = cluster.run_pinch(*arguments, check=False)
         assert (result.returncode, "outdated disks" in result.stderr) == (1, True), result.stderr

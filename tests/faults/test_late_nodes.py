@@ -13,7 +13,7 @@ from pinch.common.errors import UnavailableError
 from pinch.model.digest import create_chunk_reference
 from pinch.server.storage.crash_loop import FILE_NAME, compute_probation_seconds
 from pinch.tools.cluster.processes import stop_processes
-from pinch.tools.publisher import confirmation, uploader
+from pinch.tools.publisher import confirmation, drafts, uploader
 from pinch.tools.publisher.derivation import Derivation
 from tests.faults.test_append_faults import run_before_commit
 from tests.faults.test_bypassed_nodes import cut_link
@@ -136,7 +136,36 @@ def test_repaired_corruption_before_every_commit_outdates_no_audit(create_cluste
 
 @pytest.mark.parametrize(
     ("start_times", "expected_seconds"),
-    [([0], 0), ([0, 15], 0), ([0, 2, 4], 0), ([0, 15, 46], 0), ([0, 15, 25], 20), ([0, 2, 4, 6, 8, 10], 7)],
+    [
+        ([0], 0),
+        ([0, 15], 0),
+        ([0, 2, 4], 0),
+        ([0, 15, 46], 0),
+        ([0, 15, 25], 20),
+        ([0, 15, 25, 70], 50),
+        ([0, 15, 25, 80], 0),
+        ([0, 2, 4, 6, 8, 10], 7),
+    ],
 )
 def test_probation_needs_three_starts_that_span_the_failure_timeout(start_times, expected_seconds):
     assert compute_probation_seconds(start_times, 10) == expected_seconds
+
+
+def test_comparison_is_not_repeated_for_each_new_epoch(create_cluster, monkeypatch):
+    """Each comparison outlasts an epoch, as a large one does during a migration."""
+    cluster = create_cluster(4)
+    name = cluster.publish_files(FILES).dataset_name
+    summarize_changes, calls = drafts.summarize_changes, []
+
+    async def summarize_across_epochs(*arguments):
+        assert len(calls) < 3
+        calls.append(
+            await asyncio.to_thread(
+                cluster.run_pinch, "node", "drain", "storage-0", *["--cancel"] * (len(calls) % 2)
+            )
+        )
+        return await summarize_changes(*arguments)
+
+    monkeypatch.setattr(drafts, "summarize_changes", summarize_across_epochs)
+    append_files(cluster, name)
+    assert len(calls) == 1

@@ -120,17 +120,19 @@ def test_running_job_needs_no_replica_even_after_storage_restarts(create_cluster
     run = Run(cluster.config, cluster.publish_files(FILES).label)
     chunks = run.list_chunks()
     cluster.kill_nodes(*(node.name for node in cluster.nodes))
-    cluster.start_node("storage-0")
-    address = cluster.get_node("storage-0").address
+    for name in cluster.storage_names:
+        cluster.start_node(name)
+    for name in cluster.storage_names:
+        address = cluster.get_node(name).address
 
-    def is_listening():
-        try:
-            return send_request(cluster.config, address, "GET", "/v1/map")
-        except ConnectionError:
-            return None
+        def is_serving(address=address):
+            try:
+                return run.request_chunk(address, next(iter(chunks)))[0] != 503
+            except ConnectionError:
+                return False
 
-    wait_until(is_listening, "the node to start")
-    assert all(run.request_chunk(address, chunk)[1] for chunk in chunks)
+        wait_until(is_serving, "the node to start, and to hear from the other")
+        assert all(run.request_chunk(address, chunk)[1] for chunk in chunks)
 
 
 def test_all_nodes_restart_at_once_with_one_disk_lost(create_cluster):

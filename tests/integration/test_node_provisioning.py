@@ -1,17 +1,23 @@
 """Adding, installing and retiring nodes, and rotating their keys, leave a cluster that starts."""
 
+import contextlib
 import os
 import pwd
 import shutil
 import stat
 import subprocess
+import sys
+from pathlib import Path
 
+import psutil
 import pytest
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import connect_cluster
 from pinch.server.node.settings import Tuning, load_node_settings
 from pinch.tools.cluster import provisioning
+from pinch.tools.cluster.installation import install_node
+from pinch.tools.cluster.processes import load_local_cluster
 from tests.support.cluster import PINCH_COMMAND, run_pinch
 from tests.support.waiting import wait_until
 
@@ -123,3 +129,47 @@ def test_cache_node_enrolls_again_after_a_rotation(create_cluster, tmp_path):
     run_pinch("cluster", "down", cluster.directory)  # So that the status forgets the node.
     run_pinch("cluster", "up", cluster.directory)
     assert start_cache_once(PINCH_CONFIG=str(tmp_path / "deleted.toml")) == name
+
+
+def test_join_gives_all_files_of_an_earlier_user_id_to_the_nodes_user(cluster_directory, tmp_path):
+    settings = load_node_settings(cluster_directory / "nodes/cache-1")
+    install_node(settings, Path("/data"), "root", False, tmp_path)
+    (path := tmp_path / "data/chunks/dataset/00/chunk").parent.mkdir(parents=True)
+    (outside := tmp_path / "outside").mkdir()
+    path.touch()
+    path.with_name("link").symlink_to(outside)
+    for item in (outside, *(tmp_path / "data").rglob("*")):
+        os.chown(item, 1, 1, follow_symlinks=False)
+    install_node(settings, Path("/data"), "root", False, tmp_path)
+    assert {item.lstat().st_uid for item in (tmp_path / "data").rglob("*")} == {0}
+    assert outside.stat().st_uid == 1
+
+
+KILLED_START = """
+import os, signal, sys
+from pathlib import Path
+from pinch.tools.cluster import launcher
+
+start_process = launcher.start_process
+launcher.start_process = lambda *arguments, **options: (
+    print(start_process(*arguments, **options).pid, flush=True), os.kill(os.getpid(), signal.SIGKILL)
+)
+launcher.start_cluster(Path(sys.argv[1]), 2, None, True)
+"""
+
+
+def test_up_that_is_killed_before_it_records_a_node_can_be_repeated(tmp_path):
+    result = subprocess.run([sys.executable, "-c", KILLED_START, tmp_path / "lab"], stdout=subprocess.PIPE)
+    process = psutil.Process(int(result.stdout))
+    try:
+        run_pinch("cluster", "up", tmp_path / "lab")
+        assert load_local_cluster(tmp_path / "lab").nodes[0].pid == process.pid
+    finally:
+        run_pinch("cluster", "down", tmp_path / "lab", check=False)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+
+
+def test_revocation_of_an_empty_user_is_refused(cluster):
+    result = cluster.run_pinch("token", "revoke", "--user", "", check=False)
+    assert (result.returncode, "--user is empty" in result.stderr) == (2, True)

@@ -191,6 +191,8 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
     """
     if not (token_ids or users or paths):
         raise UsageError("expected an ID, --user or --file")
+    if "" in users:
+        raise UsageError("--user is empty: revoke a token without a user by its ID, or with --file")
     request = RevocationRequest(list(token_ids), list(map(read_token_file, paths)), list(users))
     body = call_cluster(lambda metadata: metadata.send_request("POST", "/v1/revocations", request))
     result = decode_message(body, RevocationResult)

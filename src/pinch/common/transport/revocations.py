@@ -48,7 +48,7 @@ class RevocationUpdate(msgspec.Struct, frozen=True):
     revocations: Revocations  # Empty if the request had this digest.
     cluster_time: float | None = None  # Unix time.
     has_lease: bool = True  # The sender may serve reads.
-    needs_report: bool = False  # The catalog awaits a restore, or is new, and may lack revocations.
+    needs_report: bool = False  # The catalog is empty or outdated, and may lack revocations.
 
     def get_issue_time(self, node_name: str) -> int:
         """Return a time of issue that the next revocation of node_name covers, and no earlier one does."""

@@ -58,7 +58,10 @@ class RequestGuard:
         key: str = "",
         is_abandoned: Callable[[], bool] = lambda: False,
         age_seconds: float = 0,
+        check_catalog: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
+        """check_catalog raises if the catalog must not change."""
+        self._check_catalog = check_catalog
         self.started_at = time.monotonic() - age_seconds  # Of the client's first attempt.
         self.is_in_use = False
         self.is_recorded = not key
@@ -69,6 +72,8 @@ class RequestGuard:
 
     async def commit(self, transaction: Transaction, result: object = None) -> bool:
         """Return False if a revision differs. `result` answers other copies, and must hold no token."""
+        if self._check_catalog:
+            await self._check_catalog()
         self.check_client()
         return await self.check_result(await self._store.commit(*self.add_outcome(transaction, result)))
 
@@ -114,7 +119,10 @@ _GUARD = ContextVar[RequestGuard]("guard")  # Each handler runs in a task of its
 
 
 class Deduplicator:
-    def __init__(self, store: KeyValueStore) -> None:
+    def __init__(
+        self, store: KeyValueStore, check_catalog: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        self._check_catalog = check_catalog
         self._store = store
         self._observed_at, self._observed_revision = -math.inf, ABSENT
 
@@ -184,7 +192,7 @@ class Deduplicator:
             key = REQUEST_PREFIX + blake3(repr(identity).encode()).hexdigest(16)
         now = _get_clock_milliseconds()
         age_seconds = max(now - get_integer_parameter(request, "started_at", now), 0) / 1000
-        return RequestGuard(self._store, key, is_abandoned, age_seconds)
+        return RequestGuard(self._store, key, is_abandoned, age_seconds, self._check_catalog)
 
 
 def _get_clock_milliseconds() -> int:

@@ -150,7 +150,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         tokens = TokenEndpoints(settings, store, catalog, signer, verifier, http)
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
         caches = CacheEndpoints(settings, tokens)
-        deduplicator = Deduplicator(store)
+        deduplicator = Deduplicator(store, catalog.check_rollback)
         datasets = DatasetEndpoints(
             catalog, manifests, signer, http, metadata.addresses, replication.check_copies
         )

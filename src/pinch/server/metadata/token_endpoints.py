@@ -62,6 +62,7 @@ from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transac
 from pinch.server.node.settings import NodeSettings
 
 LEASE_SECONDS = 2
+LEASE_RETRY_SECONDS = 0.05
 CAPABILITY_LEASE_SECONDS = 8  # For manifest pages and traces. It outlasts an election.
 REPORT_TIMEOUT_SECONDS = 12  # Storage nodes poll every 10 s. A new cluster may have none.
 CLOCK_RATE_MARGIN = 1.05
@@ -110,7 +111,7 @@ class TokenEndpoints:
         self._verifier = verifier
         self._renew_lease = CoalescedCall(self._load_revocations)
         self._lease_deadline = verifier.lease_deadline = -math.inf
-        # While the catalog has no placement, the storage nodes' revocations apply. A restore stores them.
+        # The storage nodes' revocations apply while the catalog has no placement, or is outdated.
         self._reported_revocations: Revocations = {}
         self._has_report = asyncio.Event()
         self._revision = -1
@@ -136,8 +137,8 @@ class TokenEndpoints:
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             if (claims := get_claims(request)).dataset_id is not None:
-                if has_data:
-                    self._verifier.check_lease()
+                if has_data and not self._verifier.has_lease():
+                    await self._renew_lease()
             elif not (is_for_quorum and claims.role == "admin" and claims.subject in self._replica_names):
                 await self._check_token(request)
             return await route.handler(request)
@@ -149,14 +150,23 @@ class TokenEndpoints:
     async def _check_token(self, request: web.Request) -> None:
         if time.monotonic() > self._lease_deadline:
             await self._renew_lease()
-        if (claims := get_claims(request)).role != "node" and not await self._catalog.has_placement():
-            await wait_for_event(self._has_report, REPORT_TIMEOUT_SECONDS)
+        if (claims := get_claims(request)).role != "node" and await self._needs_report():
+            await wait_for_event(
+                self._has_report, 0 if self._catalog.rollback_message else REPORT_TIMEOUT_SECONDS
+            )
             self._has_report.set()
             if claims.is_revoked(self._reported_revocations):
                 raise AuthorizationError(REVOKED_TOKEN_MESSAGE)
 
+    async def _needs_report(self) -> bool:
+        return bool(self._catalog.rollback_message) or not await self._catalog.has_placement()
+
     async def run(self) -> None:
-        await repeat_forever(self._renew_lease, LEASE_SECONDS / 2)
+        async def renew_lease() -> None:
+            await self._renew_lease()
+            await asyncio.sleep(LEASE_SECONDS / 2 - LEASE_RETRY_SECONDS)
+
+        await repeat_forever(renew_lease, LEASE_RETRY_SECONDS)
 
     async def _load_revocations(self) -> None:
         started_at = time.monotonic()
@@ -184,7 +194,7 @@ class TokenEndpoints:
         return create_response()
 
     async def _get_revocations(self, request: web.Request) -> web.Response:
-        needs_report = not await self._catalog.has_placement()
+        needs_report = await self._needs_report()
         is_known = request.query.get("base") == self._digest
         revocations = {} if is_known else self._verifier.revocations
         return create_response(

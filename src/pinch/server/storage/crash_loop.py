@@ -5,6 +5,7 @@ Each start outdates the node's confirmations and audits. As a dead node, it is r
 
 import contextlib
 import time
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
@@ -14,19 +15,23 @@ from pinch.common.system.files import write_private_file
 FILE_NAME = "starts.json"  # The Unix times of the last starts, since the node was last stopped.
 MIN_START_COUNT = 3
 MAX_START_COUNT = 64
-MAX_INTERVAL_FACTOR = 3  # Of the failure timeout, between two starts of one loop.
+# Multiples of the failure timeout.
+MAX_UPTIME_FACTOR = 3  # A longer time between a probation's end and the next start ends the loop.
+MAX_PROBATION_FACTOR = 6
 
 
 def compute_probation_seconds(start_times: list[float], failure_timeout_seconds: float) -> float:
     """Return for how long the node must run after the last of start_times, before it answers a probe."""
-    longest_seconds = 0.0
-    for count, (earlier, later) in enumerate(zip(start_times[-2::-1], start_times[::-1], strict=False), 2):
-        if not 0 <= later - earlier <= MAX_INTERVAL_FACTOR * failure_timeout_seconds:
-            break
-        longest_seconds = max(longest_seconds, later - earlier)
-        if count >= MIN_START_COUNT and start_times[-1] - earlier >= failure_timeout_seconds:
-            return longest_seconds + failure_timeout_seconds / 2
-    return 0
+    probation_seconds = 0.0
+    intervals: list[float] = []  # Between the starts of the current loop.
+    for earlier, later in pairwise(start_times):
+        is_in_loop = 0 <= later - earlier <= probation_seconds + MAX_UPTIME_FACTOR * failure_timeout_seconds
+        intervals, probation_seconds = [*intervals, later - earlier] if is_in_loop else [], 0
+        if len(intervals) + 1 >= MIN_START_COUNT and sum(intervals) >= failure_timeout_seconds:
+            probation_seconds = min(
+                max(intervals) + failure_timeout_seconds / 2, MAX_PROBATION_FACTOR * failure_timeout_seconds
+            )
+    return probation_seconds
 
 
 def record_start(data_directory: Path, failure_timeout_seconds: float) -> float:

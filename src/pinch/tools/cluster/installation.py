@@ -1,5 +1,6 @@
 """Installs nodes on this machine as systemd services."""
 
+import contextlib
 import os
 import pwd
 import re
@@ -126,6 +127,17 @@ def create_public_directory(directory: Path) -> None:
         path.chmod(PUBLIC_DIRECTORY_MODE)
 
 
+def _change_owner(directory: Path, account: pwd.struct_passwd) -> None:
+    """A reinstalled machine may have another user ID. A file keeps its ctime if its owner is right."""
+    owner = account.pw_uid, account.pw_gid
+    for _, directory_names, file_names, descriptor in os.fwalk(directory.resolve()):
+        for name in (".", *directory_names, *file_names):
+            with contextlib.suppress(FileNotFoundError):  # The node may be running.
+                status = os.stat(name, dir_fd=descriptor, follow_symlinks=False)
+                if (status.st_uid, status.st_gid) != owner:
+                    os.chown(name, *owner, dir_fd=descriptor, follow_symlinks=False)
+
+
 def install_nodes(
     nodes: Sequence[NodeSettings], disks: Sequence[Path], user: str, bootstrap: bool, root: Path
 ) -> list[str]:
@@ -169,8 +181,7 @@ def install_node(settings: NodeSettings, data_directory: Path, user: str, bootst
         write_private_file(node_directory / source.name, source.read_bytes())
     for directory in (data_directory, node_directory):
         directory.chmod(0o700)
-        for path in (directory, *directory.iterdir()):
-            os.chown(path, account.pw_uid, account.pw_gid, follow_symlinks=False)
+        _change_owner(directory, account)
     create_public_directory(unit_directory)
     unit_name = f"pinch-{settings.name}.service"
     (unit_directory / unit_name).write_text(unit)

@@ -75,6 +75,7 @@ def start_cluster(
                 directory, host or DEFAULT_HOST, embedded_metadata, tuning or Tuning(), allocate_address
             )
             storage_node_count = storage_node_count or DEFAULT_STORAGE_NODE_COUNT
+            save_local_cluster(directory, cluster)
         credentials = load_credentials(directory)
         for _ in range((storage_node_count or 0) - count_storage_nodes(directory, cluster)):
             numbers = [int(node.name.rpartition("-")[2]) for node in cluster.nodes if node.role == "storage"]
@@ -88,11 +89,14 @@ def start_cluster(
             cluster.nodes.append(node)
         started: list[tuple[LocalNode, subprocess.Popen[bytes]]] = []
         try:
+            cluster.is_starting = True
+            save_local_cluster(directory, cluster)
             for node in list_configured_nodes(directory, cluster):
                 if find_process(node) is None:
                     started.append(
                         (node, start_process(directory, node, bootstrap=not cluster.is_bootstrapped))
                     )
+            cluster.is_starting = False
             save_local_cluster(directory, cluster)
             call_cluster(
                 lambda metadata: _supervise_start(metadata, directory, cluster, started),

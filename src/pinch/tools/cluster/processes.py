@@ -1,6 +1,7 @@
 """The node processes of a local cluster, and cluster.json, which lists them."""
 
 import contextlib
+import itertools
 import signal
 import subprocess
 import sys
@@ -36,13 +37,21 @@ class LocalCluster(msgspec.Struct):
     nodes: list[LocalNode]
     is_bootstrapped: bool = False
     format_version: Literal[1] = 1
+    is_starting: bool = False  # Nodes may be running whose PIDs are not recorded.
 
 
 def load_local_cluster(directory: Path) -> LocalCluster:
     try:
-        return msgspec.json.decode(read_configuration_file(directory / STATE_FILE_NAME), type=LocalCluster)
+        cluster = msgspec.json.decode(read_configuration_file(directory / STATE_FILE_NAME), type=LocalCluster)
     except (OSError, ValueError) as error:
         raise UsageError(f"{directory} does not hold a local cluster: {error}") from None
+    if cluster.is_starting:
+        nodes = {node.data_directory: node for node in cluster.nodes}
+        for process in psutil.process_iter(["cmdline"]):
+            for option, value in itertools.pairwise(process.info["cmdline"] or ()):
+                if option == "--data-directory" and value in nodes:
+                    nodes.pop(value).pid = process.pid
+    return cluster
 
 
 def save_local_cluster(directory: Path, cluster: LocalCluster) -> None:

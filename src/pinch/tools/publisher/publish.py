@@ -27,6 +27,7 @@ from pinch.common.errors import UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.model.digest import ChunkReference, count_chunks
+from pinch.model.manifest import PageReference
 from pinch.model.messages import CommitRequest, CommitResult
 from pinch.model.protocol import Admission, Version
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
@@ -154,6 +155,7 @@ class _Pipeline:
         self._source: Version | None = None  # The same, or the version that has given it its provenance.
         self._previous_version: Version | None = None
         self._changes: ChangeSummary | None = None  # Since _previous_version.
+        self._comparison: tuple[list[Version], PageReference, ChangeSummary | None] | None = None
         self._may_be_committed = False
 
     async def run(self) -> PublishResult:
@@ -230,7 +232,10 @@ class _Pipeline:
             if version.number >= first_number and version.root == summary.root:
                 self._previous_version, self._changes = version, ChangeSummary()
                 return version
-        self._changes = await self._draft.compare_trees(versions, summary.root)
+        # A comparison may take longer than a migration leaves between two epochs.
+        if self._comparison is None or self._comparison[:2] != (versions, summary.root):
+            self._comparison = versions, summary.root, await self._draft.compare_trees(versions, summary.root)
+        self._changes = self._comparison[2]
         if self._changes == ChangeSummary() and not self._options.seal:
             return latest
         self._draft.check_rollback(latest, summary.root)
