@@ -43,4 +43,6 @@ and now does from protocol 7.40, which is 6.9. That was not reproduced here. Lin
 
 Without the writeback cache, the kernel leaves times to the server, which sees a store only at its writeback (F524). While a file has a handle with `O_RDWR`, its attributes now have no lifetime,
 and a `stat` first makes the server call `sync_file_range` on its own descriptor. An invalidation would drop the pages of a cached writer, and `fsync` needs the inode lock, which `chown` holds during its GETATTR.
+A writeback for every `stat` made a memory map with one in its loop 40 times slower (F663). So later calls count the dirty pages with `cachestat`, and set the mtime if there are more than before. The writeback of counted pages keeps that time.
+The writeback remains before Linux 6.5, and for a file above 32 MiB that has shown no store, since a count visits every cached page.
 So a store's time is that of the first `stat`, flush or writeback after it: never earlier than the store.

@@ -79,16 +79,18 @@ def test_store_through_a_mapping_changes_the_mtime_once(cluster, label, tmp_path
         import mmap, os, sys
         os.chdir(sys.argv[1])
         with open("new.bin", "wb") as file:
-            file.write(bytes(10_000))
+            file.write(bytes(100_000))
         times = [os.stat(name := sys.argv[2]).st_mtime_ns]
         with open(name, "r+b") as file:
             mapping = mmap.mmap(file.fileno(), 0)
         mapping[0]
         assert os.stat(name).st_mtime_ns == times[0]
-        for value in range(3):
-            mapping[0] = value
+        for index in range(20):
+            mapping[index * mmap.PAGESIZE] = 1
             os.listdir()
             times.append(os.stat(name).st_mtime_ns)
+            if index % 7 == 6:
+                mapping.flush()
         assert sorted(set(times)) == times
         mapping.close()
         assert os.stat(name).st_mtime_ns == times[-1]
@@ -132,3 +134,19 @@ def test_new_entry_is_not_older_than_an_earlier_write(cluster, label, tmp_path):
             assert os.lstat(name).st_mtime_ns >= os.stat("table.csv").st_mtime_ns
     """
     Analysis(cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]).finish()
+
+
+def test_repeated_stats_leave_a_mapping_dirty(cluster, label, tmp_path):
+    code = """
+        import mmap, os, sys
+        os.ftruncate(descriptor := os.open(sys.argv[1] + "/new.bin", os.O_RDWR | os.O_CREAT), 1)
+        mapping, stored_values = mmap.mmap(descriptor, 1), set()
+        for value in range(200):
+            mapping[0] = value
+            os.fstat(descriptor)
+            with open(sys.argv[2] + "/new.bin", "rb") as file:
+                stored_values.add(file.read())
+        assert len(stored_values) < 100
+    """
+    output = tmp_path / "output"
+    Analysis(cluster, label, code, tmp_path, ["--output-directory", output], ["{data}", output]).finish()

@@ -55,8 +55,7 @@ def pack_attributes(file: File | Node, version_ctime_ns: int) -> bytes:
 
 
 def get_attribute_lifetime(file: File | Node) -> int:
-    """A store through a mapping changes the mtime, and the kernel does not report it."""
-    return 0 if isinstance(file, Node) and file.read_write_count else LIFETIME_SECONDS
+    return 0 if isinstance(file, Node) and file.may_have_stores else LIFETIME_SECONDS
 
 
 def pack_attributes_reply(file: File | Node, version_ctime_ns: int) -> bytes:

@@ -4,6 +4,7 @@ import errno
 import functools
 import os
 import stat
+import time
 from collections.abc import Callable
 
 from pinch.model.digest import BLOCK_BYTES
@@ -32,7 +33,18 @@ from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.fuse.deferred import ReplyQueue
 from pinch.worker.mount.fuse.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
-from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node, set_range
+from pinch.worker.mount.overlay.nodes import (
+    FIRST_CREATED_NODE_ID,
+    NOT_CHECKED,
+    NOT_STORED,
+    ROOT_NODE_ID,
+    Node,
+    set_range,
+)
+
+MAX_COUNTED_FILE_BYTES = (
+    32 << 20
+)  # For a larger file, a writeback is faster than a count if it finds nothing.
 
 
 class Operations:
@@ -115,12 +127,29 @@ class Operations:
         file = self._nodes.get(node_id) or self._files.get_attributes(node_id)
         if (
             isinstance(file, Node)
-            and self._may_have_dirty_pages(file)
+            and file.may_have_stores
+            and file.size
             and not kernel.GETATTR_IN.unpack_from(arguments)[0] & kernel.FUSE_GETATTR_FH
             and thread_id not in self._server_thread_ids
+            and not self._try_count_stores(file)
         ):
             self._defer_reply(self._stat_replies, functools.partial(self._pack_written_attributes, file))
         return pack_attributes_reply(file, self._ctime_ns)
+
+    def _try_count_stores(self, node: Node) -> bool:
+        """Set the mtime if a clean page has become dirty since the last call, as a local file system does."""
+        if node.dirty_count == NOT_CHECKED:  # Most files have only one `stat`.
+            node.dirty_count = NOT_STORED
+            return False
+        if node.dirty_count == NOT_STORED and node.size > MAX_COUNTED_FILE_BYTES:
+            return False
+        with self._writes.lock_overlay() as overlay:
+            if (count := self._readahead.count_dirty_pages(node.node_id)) is None:
+                return False
+            if count > max(node.dirty_count, 0) and not self._writes.is_closed:
+                overlay.set_attributes(node, node.mode, time.time_ns())
+            node.dirty_count = count or min(node.dirty_count, 0)
+        return True
 
     def _pack_written_attributes(self, node: Node) -> bytes:
         self._readahead.write_back_pages(node.node_id)  # That sets the mtime.
@@ -138,11 +167,6 @@ class Operations:
 
     def _has_direct_writes(self, node_id: int) -> bool:
         return self._reads.handles_page_faults and node_id < FIRST_CREATED_NODE_ID
-
-    def _may_have_dirty_pages(self, node: Node) -> bool:
-        is_direct = self._has_direct_writes(node.node_id)
-        has_pages = node.node_id in self._handles.filled_node_ids if is_direct else node.size > 0
-        return has_pages and node.read_write_count > 0
 
     def _write_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         reply = self._writes.table[Opcode.WRITE](node_id, arguments, thread_id)
@@ -207,7 +231,10 @@ class Operations:
                 return SCANNING_HANDLE, CACHED_FLAGS
             return 0, self._open_flags
         self._writes.open_file(node_id, handle)
-        if handle == READ_WRITE_HANDLE:
+        if handle == READ_WRITE_HANDLE and (
+            node_id in self._handles.filled_node_ids or not self._has_direct_writes(node_id)
+        ):
+            self._nodes[node_id].has_pages = True
             self._handles.invalidate_attributes(node_id)  # They have the long lifetime.
         return handle, CACHED_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
 

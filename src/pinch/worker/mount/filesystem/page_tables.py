@@ -22,11 +22,16 @@ QUERY = struct.Struct("=5Q16x2Q2I24x")
 Mapping = tuple[int, int, int, int]  # inode, offset, start address, end address
 
 
-def count_cached_bytes(descriptor: int) -> int:
+def read_cache_statistics(descriptor: int) -> list[int]:
+    """Return the file's counts of cached, dirty and writeback pages. It visits each, and needs Linux 6.5."""
     whole_file, statistics = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
     if libc.syscall(SYS_CACHESTAT, descriptor, whole_file, statistics, 0):
         raise OSError(ctypes.get_errno(), "cachestat failed")
-    return int(statistics[0]) * PAGESIZE
+    return list(statistics[:3])
+
+
+def count_cached_bytes(descriptor: int) -> int:
+    return read_cache_statistics(descriptor)[0] * PAGESIZE
 
 
 def drop_pages(descriptor: int, offset: int, length: int) -> None:

@@ -20,7 +20,7 @@ from pinch.common.system.linux import close_descriptors, request_short_time_slic
 from pinch.common.system.resources import get_process_limit
 from pinch.common.system.threads import try_start_thread
 from pinch.worker.mount.filesystem.page_budget import MAX_RANGE_BYTES, PageBudget
-from pinch.worker.mount.filesystem.page_tables import drop_pages
+from pinch.worker.mount.filesystem.page_tables import drop_pages, read_cache_statistics
 from pinch.worker.mount.fuse.kernel import OperationError
 from pinch.worker.mount.fuse.threads import LeaderPool
 from pinch.worker.mount.mountpoint import libc
@@ -79,6 +79,22 @@ class Readahead:
     def write_back_pages(self, node_id: int) -> None:
         """Make the kernel send the dirty pages of the file's mappings. Unlike an invalidation, keep them."""
         self._open_node(node_id, writes_back=True)
+
+    def count_dirty_pages(self, node_id: int) -> int | None:
+        """Return None if that cannot be told without waiting. The file is then opened for the next call."""
+        if not self._lock.acquire(False):
+            return None
+        try:
+            if not (file := self._files.get(node_id)):
+                self.queue.append((node_id, 0, 0, os.POSIX_FADV_NORMAL, 0))
+            elif file.descriptor is not None:
+                file.is_used = True
+                return sum(read_cache_statistics(file.descriptor)[1:])
+        except OSError:
+            pass
+        finally:
+            self._lock.release()
+        return None
 
     def stop_opening(self) -> None:
         """Call this before the exit, which an OPEN that the server has read would block forever."""

@@ -47,7 +47,7 @@ class ReadOperation:
         self._files = files
         self._get_file = files.get_attributes
         self._threads = threads
-        self._filled_node_ids = handles.filled_node_ids
+        self._handles = handles
         self._faults = PageFaults(reader, writes, files, readahead)
         self.pushes = self._faults.pushes
         self.scans = Scans(reader, writes, files, threads, readahead, self.pushes, handles)
@@ -113,7 +113,10 @@ class ReadOperation:
     ) -> bytes | memoryview:
         """Answer a request of the page cache."""
         if self.handles_page_faults and node_id < FIRST_CREATED_NODE_ID:
-            self._filled_node_ids.add(node_id)
+            self._handles.filled_node_ids.add(node_id)
+            if (node := self._nodes.get(node_id)) and not node.has_pages:
+                node.has_pages = True
+                self._handles.invalidate_attributes(node_id)
         if thread_id in self._threads.thread_ids:
             return self._read_ahead(node_id, offset, size, thread_id, self._read_window_piece)
         read: ReadFile = self._reader.read

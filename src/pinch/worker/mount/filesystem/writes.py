@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import mmap
 import os
 import stat
 import threading
@@ -120,6 +121,7 @@ class WriteOperations:
         name = bytes(arguments[kernel.CREATE_IN.size : -1])
         node = self.overlay.create_node(self.overlay.get_node(node_id), name, mode)
         self._count_handle(node, handle := COUNTED_HANDLES[flags & os.O_ACCMODE], 1)
+        node.has_pages = True
         return pack_entry(node, self._ctime_ns) + kernel.OPEN_OUT.pack(handle, CACHED_FLAGS)
 
     def _create_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
@@ -177,9 +179,13 @@ class WriteOperations:
             self.overlay.write_file(node, offset, data)
             self.on_write(node, offset, offset + size)
         else:
+            times, dirty_count = (node.mtime_ns, node.ctime_ns), node.dirty_count + -size // mmap.PAGESIZE
             for start, length, is_stale in iterate_pieces(node.stale_ranges or [], offset, offset + size):
                 if not is_stale:
                     self.overlay.write_file(node, start, data[start - offset :][:length])
+            node.dirty_count = max(dirty_count, 0)
+            if dirty_count >= 0:
+                node.mtime_ns, node.ctime_ns = times
         return kernel.WRITE_OUT.pack(size)
 
     def _allocate_range(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
@@ -199,6 +205,7 @@ class WriteOperations:
         node = self.overlay.get_node(node_id)
         if valid & kernel.FATTR_SIZE:
             self.overlay.truncate_file(node, size)
+            node.dirty_count = min(node.dirty_count, 0)
         # The kernel leaves the mtime of a truncation to the server, even if the size stays the same.
         if (
             valid & kernel.FATTR_MTIME_NOW

@@ -10,6 +10,7 @@ from pinch.model.manifest import File, join_path
 ROOT_NODE_ID = 1
 # The node ID of a version's entry is its manifest ordinal plus 1, which is always less than this.
 FIRST_CREATED_NODE_ID = 1 << 30
+NOT_CHECKED, NOT_STORED = -2, -1  # No `stat` has checked the file for stores, or no writeback has shown one.
 
 
 class Node:
@@ -20,6 +21,8 @@ class Node:
         "children",
         "ctime_ns",
         "descriptor",
+        "dirty_count",
+        "has_pages",
         "has_patch",
         "hidden_names",
         "inherited",
@@ -51,6 +54,8 @@ class Node:
         self.descriptor: int | None = None
         self.open_count = 0
         self.read_write_count = 0  # The open handles with O_RDWR, which a writable mapping needs.
+        self.has_pages = False  # It may have some in the page cache.
+        self.dirty_count = NOT_CHECKED  # Otherwise, the dirty pages whose stores `mtime_ns` covers.
         # Like `inherited`: the ranges of direct writes that the page cache has not read since.
         self.stale_ranges: list[int] | None = None
         # Ascending start and end offsets of the ranges that still come from `source`.
@@ -69,6 +74,11 @@ class Node:
     @property
     def is_directory(self) -> bool:
         return stat.S_ISDIR(self.mode)
+
+    @property
+    def may_have_stores(self) -> bool:
+        """A store through a mapping changes the mtime, and the kernel does not report it."""
+        return self.read_write_count > 0 and self.has_pages
 
     @property
     def exists(self) -> bool:
