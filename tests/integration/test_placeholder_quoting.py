@@ -1,9 +1,12 @@
 """A placeholder's value means its directory in any quoting, or the run is refused."""
 
 import os
+import subprocess
 import sys
 
 import pytest
+
+from tests.support.cluster import create_dataset_name
 
 SPECIAL_NAMES = ["thesis 2027", "Bob's", 'a"b', "$(touch x)", "a;b&c", "[a]*", "a\\n\tb\nc", "a\udcff"]
 SCRIPT = """
@@ -70,3 +73,28 @@ def test_own_name_with_a_space_is_refused_in_program_text(
             *run[:3], "a/my files", "echo", "{data}/*.csv", "{results}/*.csv", cwd=tmp_path
         ).stdout
     )
+
+
+def test_joined_arguments_split_a_typed_name_like_a_local_path(cluster, version, tmp_path):
+    command = ["sh", "-c", "eval \"printf '[%s]' $*\"", "-"]
+    run = ["run", version.label, "--results-directory", directory := tmp_path / "my files"]
+    expected = subprocess.check_output([*command, directory], text=True)
+    assert (
+        cluster.run_pinch(*run, "--", *command, "{results}").stdout == expected == f"[{tmp_path}/my][files]"
+    )
+
+
+def test_file_that_names_a_placeholder_s_symlink_is_refused(cluster, version, tmp_path):
+    """Other users and machines lack that symlink."""
+    (directory := tmp_path / "my project").mkdir()
+    code = """import h5py
+with h5py.File("{data}/source.h5", "w") as source, h5py.File("{data}/links/main.h5", "w") as main:
+    source["rows"], main["rows"] = 1, h5py.ExternalLink("{data}/source.h5", "rows")"""
+    run = ["run", version.label, "--mount-path", "data", "--output-directory", "output", "--", "sh", "-c"]
+    cluster.run_pinch(*run, 'mkdir {data}/links; "$0" -c "$1"', sys.executable, code, cwd=directory)
+    for command in (
+        ["save", "output", version.dataset_name, "."],
+        ["publish", "output", create_dataset_name()],
+    ):
+        result = cluster.run_pinch(*command, cwd=directory, check=False)
+        assert result.returncode == 2 and "external link" in result.stderr

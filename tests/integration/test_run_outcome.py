@@ -223,6 +223,15 @@ def test_inner_run_without_an_outcome(scenario, is_killed, status):
     assert scenario.observe_outcome() == expected
 
 
+@pytest.mark.parametrize("options", ["", "--no-mount"])
+def test_killed_inner_run_that_writes_to_the_enclosing_results(scenario, options):
+    script = f"""mkfifo started
+        {PINCH} run {scenario.label} {options} -- sh -c "echo > all/results/a; echo > started; sleep 99" &
+        read line < started; kill -KILL $!; wait"""
+    scenario.start_run(script, True)
+    assert scenario.observe_outcome() == predict_outcome(74, True)
+
+
 def test_daemon_that_writes_is_awaited(scenario):
     """It then has no file open for longer than the grace period of a daemon."""
     daemon = "exec 3> $PINCH_DATA/value; echo > started; read line < resume; exec 3>&-; sleep 0.5; "

@@ -32,10 +32,11 @@ from pinch.tools.publisher.source import (
 
 MARKER = b"pinch"  # Each match of OWN_PATH_PATTERN has it.
 CACHED_CHUNK_COUNT = 8
-# A default mount path of this or an earlier release, or a default results directory.
+# A default mount path of this or an earlier release, a placeholder's symlink, or a default results directory.
 OWN_PATH_PATTERN = re.compile(
     rb"(?s)(?:\A|/)(?:pinch-(?:mounts-)?\d+/(?P<name>[^/]+)-v\d+-(?P<digest>[0-9a-f]{12})"
     rb"(?:/mount/data|(?:-[0-9a-f]{8})?(?:-namespace/\w+/data)?)"
+    rb"|pinch(?:/links|-links-\d+)/[0-9a-f]{16}"
     rb"|pinch(?:/results/|-results-)\d{8}-\d{6}-[0-9a-f]{6})(?:/|\Z)(?P<path>.*)"
 )
 REMEDIES = {

@@ -32,7 +32,7 @@ from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, format_pins
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.ipc.supervisors import TASK_VARIABLE
 from pinch.worker.mount.mountpoint import list_mounts
-from pinch.worker.outputs.results import ResultsDirectory, decode_report_path
+from pinch.worker.outputs.results import ResultsDirectory, decode_report_path, has_entries
 from pinch.worker.outputs.state import format_adopt_command
 from pinch.worker.run.analysis import Analysis, AnalysisEnd, get_original_environment
 from pinch.worker.run.exit_status import RunFacts, decide_exit_status
@@ -207,9 +207,12 @@ class Launcher:
         )
 
     def _find_inner_run_loss(self, is_final: bool) -> str | None:
-        if self._listener.has_lost_inner_run(is_final) and (path := self._mounts.get_changed_directory()):
-            return f"an inner run was killed, so what it has written under {path} may be incomplete"
-        return None
+        if not self._listener.has_lost_inner_run(is_final):
+            return None
+        path = self._mounts.get_changed_directory() or (
+            has_entries(self._results.path) and self._results.path
+        )
+        return f"an inner run was killed, and may have left incomplete files under {path}" if path else None
 
     def _answer_requests(self) -> None:
         if connections := self._listener.accept_requests():

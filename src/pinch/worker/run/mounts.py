@@ -41,7 +41,8 @@ class RunMounts(contextlib.ExitStack):
         self.directories: list[str] = []  # One for each plan.
         self.owner_addresses: list[str] = []  # Of the enclosing runs whose mounts this run uses or covers.
         self.mount_paths: dict[str, bytes] = {}  # As in LauncherStatus.
-        self._enclosing_addresses: list[str] = []
+        # A supervisor's address will be unreadable from this run's user namespace.
+        self._enclosing_addresses = [*list_enclosing_addresses(), *iterate_run_addresses(os.getpid())]
         self._shared_paths: dict[str, str] = {}  # The owner's address, for each such mount that it uses.
         self._owner_connections: list[socket.socket] = []
         self._plans = plans
@@ -54,8 +55,6 @@ class RunMounts(contextlib.ExitStack):
     def start_servers(self, agent_address: str, settings: AgentSettings, run_id: str) -> None:
         self._agent_address = agent_address
         if self._plans and self._plans[0].mount_path is None:
-            # A supervisor's address is unreadable from this run's user namespace.
-            self._enclosing_addresses = [*list_enclosing_addresses(), *iterate_run_addresses(os.getpid())]
             self._paths = VersionPaths(agent_address)
         elif self._plans and is_in_private_run():
             raise UsageError(
@@ -185,9 +184,13 @@ class RunMounts(contextlib.ExitStack):
             mount.prepare_end(report)
 
     def join_owners(self) -> None:
-        """Until `leave_owners`, the end of this process rejects the writes to an enclosing run's mount."""
-        for path, address in self._shared_paths.items():
-            if not os.statvfs(path).f_flag & os.ST_RDONLY:
+        """Until `leave_owners`, the end of this process rejects the output of the runs around it.
+
+        A job that has only inherited a run's environment may outlive that run.
+        """
+        for address in {*self._enclosing_addresses, *self._shared_paths.values()}:
+            is_ancestor = request_launcher_status(address).launcher_pid in iterate_ancestor_pids(os.getpid())
+            if is_ancestor or address in self._shared_paths.values():
                 self._owner_connections.append(connect_inner_run(address))
 
     def leave_owners(self, report: Report | None) -> None:

@@ -1,6 +1,6 @@
 """Tells the commands inside a run whether it has failed in a way that its agent cannot report.
 
-An inner run that shares the run's output directory keeps such a connection until it has an outcome.
+An inner run keeps such a connection until it has an outcome.
 """
 
 import contextlib
