@@ -395,7 +395,7 @@ def test_copy_is_saved_without_the_history_and_with_the_runs_attributes(
         ("mv sub-0/raw.bin moved", ["moved", "sub-0/raw.bin"]),
         ("mv sub-0 moved; put 1 moved/a", ["moved", "sub-0"]),
         ("mv sub-0/raw.bin held; rm -r sub-0; mkdir sub-0; mv held sub-0/raw.bin", ["sub-0/raw.bin"]),
-        ("chmod 755 sub-0/raw.bin", ["sub-0/raw.bin"]),
+        ("truncate -s 3000 sub-0/raw.bin; truncate -s 5000 sub-0/raw.bin", ["sub-0/raw.bin"]),
         ("truncate -s 3000 sub-0/raw.bin", ["sub-0/raw.bin"]),
         ("echo 1 >> sub-0/raw.bin", ["sub-0/raw.bin"]),
     ],
@@ -411,6 +411,13 @@ def test_change_that_a_save_cannot_represent_is_refused_unless_excluded(
         assert_refused(cluster, f"cannot save '{paths[0]}': the run has", directory, name, *arguments)
     cluster.run_pinch("save", directory, name, ".", *(f"--exclude=./{path}" for path in paths))
     assert cluster.read_files(name) == FILES | {"a": b"1\n"}
+
+
+@pytest.mark.xfail(reason="N30: a save cannot represent a renamed or patched file of the version")
+@pytest.mark.parametrize("script", ["mv sub-0/raw.bin moved", "echo 1 >> sub-0/raw.bin"])
+def test_renamed_or_patched_file_is_saved(cluster, version, tmp_path, script):
+    directory = run_successfully(cluster, version, tmp_path / "out", script)
+    assert cluster.run_pinch("save", directory, version.dataset_name, ".", check=False).returncode == 0
 
 
 @pytest.mark.parametrize(

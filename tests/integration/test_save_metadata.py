@@ -1,13 +1,14 @@
 """After a save or a commit, modes and modification times are those that the run left, as on a local copy."""
 
+import os
 import random
 import subprocess
 
 import pytest
 
-from tests.support.saves import SHELL_FUNCTIONS, run_shell, run_successfully
+from tests.support.saves import SHELL_FUNCTIONS, assert_refused, run_shell, run_successfully
 from tests.support.studies import Study
-from tests.support.trees import write_tree
+from tests.support.trees import create_random_bytes, write_tree
 
 FILES = dict.fromkeys(["a/x", "a/d/x", "a/d/y", "b/x", "b/e/x", "x"], b"0\n")
 DIRECTORIES = ["a", "a/d", "b", "b/e", "new", "new/d"]
@@ -17,6 +18,8 @@ COMMAND_TEMPLATES = [
     "put {1} {0}/temporary; mv {0}/temporary {0}/x",
     "rm -rf {0}; put {1} {0}/x",
     "rm -f {0}/x",
+    "mkdir -p {0}; touch {0}/x",
+    "[ ! -f {0}/x ] || chmod 750 {0}/x",
     "mkdir -p {0}; touch {0}",
     "mkdir -p {0}; touch -d @{1} {0}",
     "mkdir -p {0}; ln -sfT absent {0}/link",
@@ -119,3 +122,31 @@ def test_replaced_results_have_the_times_and_modes_of_their_run(cluster, tmp_pat
         actual = list_entries(cluster, cluster.list_versions(study.name)[-1], tmp_path / "unused", "cd task")
         assert actual.pop(".")[1] == expected.pop(".")[1]  # The directory's own mode is no result.
         assert actual == expected
+
+
+@pytest.mark.parametrize("script", ["touch raw.bin", "chmod 444 raw.bin"])
+def test_changed_attribute_of_an_inherited_file_is_saved_without_its_data(cluster, tmp_path, script):
+    version = cluster.publish_files(files := {"raw.bin": create_random_bytes(100_000, 0), "other": b"1"})
+    name, expected = version.dataset_name, list_entries(cluster, version, tmp_path / "output", script)
+    assert_refused(cluster, "not a result", tmp_path / "output", f"{name}-other", "raw.bin")
+    for _ in range(2):
+        cluster.run_pinch("save", tmp_path / "output", name, "raw.bin")
+    [_, saved] = cluster.list_versions(name)
+    assert list_entries(cluster, saved, tmp_path / "unused") == expected and cluster.read_files(name) == files
+    cluster.publish_files(files | {"raw.bin": b"2"}, name)
+    assert_refused(cluster, "conflict at 'raw.bin'", tmp_path / "output", name, "raw.bin")
+    cluster.run_pinch("save", tmp_path / "output", name, "raw.bin", "--replace")
+    assert cluster.read_files(name) == files
+
+
+@pytest.mark.parametrize("path", ["", "output", "output/new"])
+def test_published_output_directory_has_the_modes_of_its_run(cluster, tmp_path, path):
+    (tmp_path / "parent").mkdir()
+    script = "put 1 new/a new/d/b; chmod 200 new/a; chmod 555 new/d; cd new"
+    expected = list_entries(cluster, cluster.publish_files(FILES), tmp_path / "parent/output", script)
+    os.unlink(tmp_path / "parent/output.json")
+    version = cluster.publish_directory(tmp_path / "parent" / path)
+    actual = list_entries(
+        cluster, version, tmp_path / "unused", f"cd {os.path.relpath('output/new', path or '.')}"
+    )
+    assert [actual[path][0] for path in expected] == [mode for mode, _ in expected.values()]

@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 
 from pinch.model.digest import CHUNK_BYTES
-from pinch.tools.publisher.hdf5_references import FileReference, list_hdf5_references
+from pinch.tools.publisher.hdf5_references import FileReference, has_signature, list_hdf5_references
 from pinch.tools.publisher.references import MARKER, OWN_PATH_PATTERN, may_name_own_path
 from pinch.tools.publisher.source import Piece, create_directory
 from tests.support.cluster import create_dataset_name
@@ -247,3 +247,13 @@ def test_each_default_mount_path_is_recognized_across_chunks(parent, suffix):
     for index in range(len(path)):
         assert may_name_own_path(piece, path[:index]) or may_name_own_path(piece, path[index:])
     assert not may_name_own_path(piece, path.replace(MARKER, b"other"))
+
+
+def test_tar_header_is_no_user_block(tmp_path):
+    write_reference(tmp_path / "a.h5", "external link", "raw.h5")
+    with tarfile.open(tmp_path / "a.tar", "w", format=tarfile.GNU_FORMAT) as archive:
+        archive.add(tmp_path / "a.h5", "a.h5")
+    write_target(tmp_path / "raw.h5", 1)
+    for name, expected in {"a.h5": True, "raw.h5": True, "a.tar": False}.items():
+        with open(tmp_path / name, "rb") as file:
+            assert has_signature(file, os.path.getsize(file.name)) == expected

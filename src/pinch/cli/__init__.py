@@ -91,6 +91,10 @@ def invoke_group() -> None:
             sys.excepthook = lambda *arguments: None
             raise KeyboardInterrupt from None  # Python runs its exit handlers, and then dies by SIGINT.
         raise
+    finally:  # Python would print a KeyboardInterrupt of its exit handlers with a traceback.
+        for number in (signal.SIGINT, signal.SIGTERM):
+            if signal.getsignal(number) is signal.default_int_handler:
+                signal.signal(number, signal.SIG_DFL)
 
 
 def main() -> None:

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 SIGNATURE = b"\x89HDF\r\n\x1a\n"
 MIN_USER_BLOCK_BYTES = 512
+TAR_SIGNATURE, TAR_SIGNATURE_OFFSET = b"ustar", 257
 SYMLINK, EXTERNAL_LINK, VIRTUAL_SOURCE = "symlink", "external link", "virtual source"
 EXTERNAL_STORAGE = "external storage"
 
@@ -21,7 +22,8 @@ def has_signature(file: io.BufferedIOBase, size: int) -> bool:
     while offset < size:
         file.seek(offset)
         if file.read(len(SIGNATURE)) == SIGNATURE:
-            return True
+            file.seek(TAR_SIGNATURE_OFFSET)  # A tar file's headers are no user block.
+            return offset == 0 or file.read(len(TAR_SIGNATURE)) != TAR_SIGNATURE
         offset = max(2 * offset, MIN_USER_BLOCK_BYTES)
     return False
 

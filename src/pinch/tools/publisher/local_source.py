@@ -4,10 +4,11 @@ import os
 from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from pathlib import Path
+from urllib.parse import quote_from_bytes
 
 import psutil
 
-from pinch.tools.publisher.exclusions import Exclusions
+from pinch.tools.publisher.exclusions import Exclusions, iterate_ancestors
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.source import (
     COARSE_TIMESTAMP_TICK_SECONDS,
@@ -34,7 +35,8 @@ class LocalSource(PublishSource):
     ) -> None:
         """`prefix` is the path of `directory` in the version."""
         self.root = os.fsencode(directory.absolute())
-        self.identity = repr(os.path.realpath(self.root))
+        self._real_root = os.path.realpath(self.root)
+        self.identity = repr(self._real_root)
         self.read_pieces = partial(_read_pieces, self.root)
         self.has_path = partial(_has_path, self.root)
         self.path_filter = self._filter = SourceFilter(self.root, patterns, includes_git, prefix)
@@ -48,6 +50,16 @@ class LocalSource(PublishSource):
             if file.ctime_ns % 10**9 == 0:
                 self._latest_coarse_ctime_ns = max(self._latest_coarse_ctime_ns, file.ctime_ns)
             yield file
+
+    def get_version_mode(self, file: SourceFile) -> int:
+        """An output directory cannot store every mode."""
+        states = self._filter.output_states
+        for directory in (
+            iterate_ancestors(path := os.path.join(self._real_root, file.path)) if states else ()
+        ):
+            if state := states.get(directory):
+                return state.get_mode(quote_from_bytes(os.path.relpath(path, directory)), file.mode)
+        return file.mode
 
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         if not self._allows_hard_links:

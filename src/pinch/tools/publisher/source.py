@@ -120,6 +120,9 @@ class PublishSource(abc.ABC):
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         """Called between the first scan and the first read."""
 
+    def get_version_mode(self, file: SourceFile) -> int:
+        return file.mode
+
 
 def create_directory(path: bytes) -> SourceFile:
     return SourceFile(path, stat.S_IFDIR | 0o755, 0, 0, 0, 0, 0)

@@ -18,6 +18,7 @@ from pinch.tools.publisher.bookkeeping import (
     is_partial_file,
     list_locked_directories,
     list_partial_paths,
+    load_output_state,
 )
 from pinch.tools.publisher.digest_cache import get_cache_directory
 from pinch.tools.publisher.exclusions import Exclusions, find_relative_path, iterate_ancestors
@@ -32,6 +33,7 @@ from pinch.tools.publisher.source import (
 from pinch.tools.publisher.symlinks import ExcludedTargetError, LinkClassifier
 from pinch.worker.outputs.record import RESULTS_RECORD_NAME
 from pinch.worker.outputs.results import LOCK_NAME_PREFIX
+from pinch.worker.outputs.state import OutputState
 from pinch.worker.reports.history import get_history_directory
 
 ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
@@ -48,6 +50,7 @@ class SourceFilter(PathFilter):
         self._state_directories = {
             os.path.realpath(os.fsencode(path)) for path in (get_history_directory(), get_cache_directory())
         }
+        self.output_states: dict[bytes, OutputState] = {}  # By absolute path, if they have `modes`.
         self._checked_directories: set[str] = set()
         self._partial_paths: list[str] = []  # Absolute, of the output directories among those.
 
@@ -121,7 +124,7 @@ class SourceFilter(PathFilter):
             self._checked_directories.add(ancestor)
             problem = find_failed_run_problem(directory := os.fsencode(ancestor))
             try:
-                partial_paths = list_partial_paths(directory)
+                partial_paths = self._load_output(directory)
                 if ancestor != self._real_root:  # The scan checks the root's own.
                     self._partial_paths += (f"{ancestor}/{os.fsdecode(item)}" for item in partial_paths)
             except OutputError as error:
@@ -133,6 +136,12 @@ class SourceFilter(PathFilter):
                 location = "" if ancestor == self._real_root else f" from {ancestor}"
                 raise SourceError(f"cannot publish {subject}{location}: {problem}")
 
+    def _load_output(self, directory: bytes) -> list[bytes]:
+        """Return the partial paths of `directory`. Raises OutputError."""
+        if (state := load_output_state(directory)) and state.modes:
+            self.output_states[directory.rstrip(b"/")] = state
+        return list_partial_paths(directory)
+
     def _check_partial_paths(self, path: bytes, real_path: str) -> None:
         """Refuse a part of an output directory that contains, or lies in, a patched or renamed path."""
         for partial_path in self._partial_paths:
@@ -142,7 +151,7 @@ class SourceFilter(PathFilter):
 
     def _find_output_problem(self, directory: bytes, is_state_excluded: bool) -> str | None:
         try:
-            partial_paths = list_partial_paths(os.path.join(self._root, directory))
+            partial_paths = self._load_output(os.path.join(os.fsencode(self._real_root), directory))
         except OutputError as error:
             return str(error)
         for path in () if is_state_excluded else partial_paths:

@@ -7,10 +7,11 @@ from itertools import islice
 import msgspec
 
 from pinch.common.errors import ChunkUnavailableError
+from pinch.common.system.resources import get_memory_limit
 from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import ChunkReference, create_chunk_reference
 from pinch.model.manifest import create_entry_key, create_inline_key
-from pinch.model.messages import Chunk, PublishRegistration
+from pinch.model.messages import MAX_BATCH_BYTES, Chunk, PublishRegistration
 from pinch.server.storage.client import split_into_batches
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.iteration import chain_items
@@ -80,7 +81,12 @@ class SourceTransfer:
             iterate_pieces(self._files.iterate_in_manifest_order()), self._source.batch_piece_count
         )
         known_batches = (await self._add_known_contents(batch) async for batch in batches)
-        await self._upload_batches(known_batches, self._files.size, self._manifest.add_piece, defers_chunks)
+        await self._upload_batches(known_batches, self._files.size, self._add_piece, defers_chunks)
+
+    def _add_piece(self, piece: Piece, content: bytes) -> None:
+        if (mode := self._source.get_version_mode(piece.file)) != piece.file.mode:
+            piece = msgspec.structs.replace(piece, file=msgspec.structs.replace(piece.file, mode=mode))
+        self._manifest.add_piece(piece, content)
 
     async def _upload_in_source_order(self, get_position: Callable[[SourceFile], int]) -> None:
         """The manifest needs its own order, so the contents wait in a table."""
@@ -199,7 +205,9 @@ class SourceTransfer:
             uploaded_bytes = await self.uploader.upload_chunks(pages)
             self.uploaded_bytes += uploaded_bytes
 
-        await run_for_each(upload_batch, split_into_batches(references), 4)
+        # The concurrent batches and their copies for the nodes take about 20 times that.
+        batch_bytes = min(MAX_BATCH_BYTES, get_memory_limit() // 256)
+        await run_for_each(upload_batch, split_into_batches(references, batch_bytes), 4)
 
     async def upload_missing_chunks(self, missing: set[ChunkReference]) -> None:
         pages = []

@@ -23,7 +23,8 @@ TreeFinder = Callable[[str], VersionTree | None]
 
 class SaveEdits(NamedTuple):
     files: dict[bytes, FileFingerprint | None]  # The run's own files and deletions.
-    restored_paths: set[bytes]  # The run has inherited them from `origin`, and the latest version differs.
+    # The run has inherited them from `origin`. Their mode or time, or the latest version, differs.
+    restored_paths: set[bytes]
     origin: VersionTree | None
 
 
@@ -61,10 +62,15 @@ class SavePlan(NamedTuple):
         if root and stat.S_ISDIR(root.mode):  # The mode of --into's directory is no result.
             files[prefix] = root
         result = {path: state for path in paths if (state := files.get(path, old_states.get(path)))}
+        changes = {
+            path: item for path, item in self.view.attribute_changes.items() if selection.is_selected(path)
+        }
+        result |= {path: result[path]._replace(mode=changes[path].mode) for path in changes.keys() & result}
         conflicts = find_conflicts(old_states, result, new_states)
         if conflicts and not self.replaces:
             raise UsageError(_describe_conflicts(conflicts, origin, latest))
         restored_paths = {path for path in conflicts if path in result and path not in files}
+        restored_paths |= changes.keys()
         files |= {path: None for path in conflicts if path not in result}
         if origin:
             written_paths = [path for path, state in files.items() if state] + list(restored_paths)

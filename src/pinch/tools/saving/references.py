@@ -5,6 +5,7 @@ journal/references.md has the order in which HDF5 searches.
 
 import os
 import stat
+from collections import ChainMap
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
@@ -133,8 +134,11 @@ class RunResolver:
         self._root = data_path if self._state else self._results_path
         changes = self._state.changes if self._state else []
         # An excluded path that the run has renamed or patched is not in the view.
-        files = {os.fsencode(decode_path(item.path)): FileFingerprint(0, None) for item in changes}
-        self._own_tree = _TreeOverlay(source, {**files, **view.files}, run_tree if self._state else None)
+        files: dict[bytes, FileFingerprint | None] = {
+            os.fsencode(decode_path(item.path)): FileFingerprint(0, None) for item in changes
+        }
+        files = {path: state for path, state in files.items() if path not in view.attribute_changes}
+        self._own_tree = _TreeOverlay(source, ChainMap(view.files, files), run_tree if self._state else None)
         self._data_tree = self._own_tree if self._state else _TreeOverlay(source, {}, run_tree)
 
     async def resolve_references(

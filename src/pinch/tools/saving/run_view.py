@@ -9,7 +9,7 @@ from urllib.parse import unquote_to_bytes
 from pinch.common.errors import UsageError
 from pinch.model.manifest import join_path
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.publisher.stored_files import FileFingerprint, iterate_subtrees, load_states
+from pinch.tools.publisher.stored_files import FileFingerprint, find_entries, iterate_subtrees, load_states
 from pinch.tools.saving.replacement import DIRECTORY_MODE, list_parents
 from pinch.tools.saving.run_directory import RunDirectory
 from pinch.tools.saving.selection import SaveScope
@@ -24,6 +24,7 @@ class RunView(NamedTuple):
     changed_paths: set[bytes]  # The paths that differ from the run's version.
     replaced_roots: set[bytes]  # What the run has removed or rewritten as a whole.
     directory_times: dict[bytes, int]  # The mtime_ns of each directory that the run has created or changed.
+    attribute_changes: dict[bytes, OutputChange]  # Of the version's files whose content is unchanged.
 
 
 async def compute_results_view(
@@ -39,7 +40,7 @@ async def compute_results_view(
         files[path := join_path(directory, path)] = FileFingerprint(file.mode, file.digest)
         if stat.S_ISDIR(file.mode):
             times[path] = file.mtime_ns
-    return RunView(files, set(files), {directory}, times)
+    return RunView(files, set(files), {directory}, times, {})
 
 
 async def compute_output_view(
@@ -65,14 +66,25 @@ async def compute_output_view(
         files[path] = old_states[path] if is_inherited else FileFingerprint(file.mode, file.digest)
         if stat.S_ISDIR(file.mode) and not is_inherited:
             times[path] = file.mtime_ns
+    old_entries = await find_entries(origin, moved)
+    attribute_changes = {
+        path: change
+        for path, change in moved.items()
+        if stat.S_ISREG(change.mode)
+        and (change.source, change.has_patch) == (change.path, False)
+        and path not in hidden_paths
+        and change.size == old_entries[path].size
+        and change.inherited == [0, change.size] * bool(change.size)
+    }
     for path, change in moved.items():
-        if selection.is_excluded(path):
+        if selection.is_excluded(path) or path in attribute_changes:
             continue
         if not stat.S_ISDIR(change.mode) or change.source != change.path or path in hidden_paths:
             raise UsageError(_describe_unsupported_change(path, change))
         files[path] = old_states[path]._replace(mode=change.mode)
     changed_paths = {path for path, item in files.items() if not item or item != old_states.get(path)}
-    return RunView(files, changed_paths, hidden_roots, times)
+    changed_paths |= {path for path, item in attribute_changes.items() if item.mode != old_states[path].mode}
+    return RunView(files, changed_paths, hidden_roots, times, attribute_changes)
 
 
 def _describe_unsupported_change(path: bytes, change: OutputChange) -> str:
@@ -82,7 +94,7 @@ def _describe_unsupported_change(path: bytes, change: OutputChange) -> str:
     elif change.has_patch:
         action = "changed the version's file in place"
     else:
-        action = "renamed it and renamed it back, or changed its mode, size or time"
+        action = "renamed it and renamed it back, or changed its size, or the time of a symlink"
     return (
         f"cannot save {os.fsdecode(path)!r}: the run has {action}, which a save cannot represent. Have the "
         f"run write a new file there, or exclude it{' and its old path' * is_renamed} to save the rest"

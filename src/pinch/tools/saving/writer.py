@@ -7,6 +7,8 @@ import time
 from collections.abc import Sequence
 from operator import itemgetter
 
+from msgspec.structs import replace
+
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.manifest import Entry, ManifestBuilder, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree
@@ -44,6 +46,7 @@ class SaveWriter(DerivedManifestWriter):
         self._entries: dict[bytes, Entry] = {}  # The uploaded files' entries, by path in the version.
         self._digests: list[bytes] = []  # The current file's chunk digests.
         self._edits = SaveEdits({}, set(), None)
+        self._unchanged_paths: set[bytes] = set()  # The restored paths whose content the base has too.
         self._restored_locations: dict[ChunkReference, tuple[VersionTree, bytes, int]] = {}
 
     def add_piece(self, piece: Piece, content: bytes) -> None:
@@ -91,12 +94,19 @@ class SaveWriter(DerivedManifestWriter):
             for path, state in files.items()
             if self._writer.task_name or not (state and stat.S_ISDIR(state.mode))
         }
-        other_items = [*create_items(self._writer, states_by_path), *self._extra_items]
-        other_items += await displace_attributions(base, [*states_by_path, *restored_paths])
+        other_items = await displace_attributions(base, [*states_by_path, *restored_paths]) if base else []
+        other_items += [*create_items(self._writer, states_by_path), *self._extra_items]
         other_items += await copy_items(origin, restored_paths) if origin else []
+        base_states, self._unchanged_paths = await load_states(base, restored_paths), set()
         async for path, file in iterate_stored_files(origin, restored_paths):
-            edits[path] = file.entry
+            change = self._plan.view.attribute_changes.get(path)
+            edits[path] = (
+                replace(file.entry, mode=change.mode, mtime_ns=change.mtime_ns) if change else file.entry
+            )
             other_items += file.items
+            if path in base_states and base_states[path].digest == file.compute_state().digest:
+                self._unchanged_paths.add(path)
+                continue
             for index, chunk in enumerate(file.list_chunks()):
                 if origin and chunk not in self._restored_locations:
                     self._restored_locations[chunk] = origin, path, index
@@ -160,4 +170,5 @@ class SaveWriter(DerivedManifestWriter):
         return await super().load_chunk(reference)
 
     def is_inherited(self, path: bytes) -> bool:
-        return path not in self._edits.files and path not in self._edits.restored_paths
+        is_replaced = path in self._edits.files or path in self._edits.restored_paths
+        return not is_replaced or path in self._unchanged_paths

@@ -119,6 +119,8 @@ class Overlay:
         node.link_target = link_target
         node.mtime_ns = time.time_ns()  # The file system's clock lags behind the one that writes use.
         self._link_node(parent, name, node)
+        if stat.S_ISLNK(mode):  # `sync_output` stores the times of the other types.
+            self._store_attributes(node)
         return node
 
     def create_hard_link(self, node: Node, parent: Node, name: bytes) -> None:
