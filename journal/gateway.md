@@ -45,7 +45,7 @@ The stress test stops the agent or the gateway until about the end of Zarr 2's t
 | Also, every GET of a chunk must complete (chosen) | 157 | 0. But `LRUStoreCache` calls `exists` before each read, and got 69 with no fault |
 | Instead, the last GET of a chunk must complete (6cdba50f, reverted) | 80 | 0. But a test paused an analysis in the first of two passes, and 4 of 4 runs had fill values and status 0 |
 
-About 9,000 requests for only the headers, of files of 256 B to 10 MB on up to 40 threads, gave no 69. Polars's `filter(...).head()` cancels requests that wait, and gets 69 under the old rule and the new.
+About 9,000 requests for only the headers, of files of 256 B to 10 MB on up to 40 threads, gave no 69. bugs/bug-F559-unread-data-fails-gateway-runs.md and bugs/bug-N23-cancellation-gives-69.md have the later exceptions.
 
 Two timeouts leave the same packets as a success, so no server can record them: one that expires after the client's event loop has received the whole response, and one that
 expires before the request is sent. Sending the headers at once was rejected: `exists` would then

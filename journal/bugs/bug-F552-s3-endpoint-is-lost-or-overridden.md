@@ -8,6 +8,6 @@ Found by a model tester. A standing dask worker summed fill values, and with `FS
 The variables of obstore, GDAL and DuckDB that redirect a client are removed, and those that override botocore's file are set.
 `FSSPEC_S3_*` was rejected: fsspec parses those values as JSON, so a key of only digits would be a number, and `s3a` settings would still win.
 
-**Cost.** `client_kwargs` can no longer name another endpoint or keys in such a run: s3fs raises `TypeError`. Its own `endpoint_url`, `key` and `secret` can.
+**Cost.** `client_kwargs` can no longer name another endpoint or keys in such a run: s3fs raises `TypeError` (F664), and has no other setting that a pickle keeps. Its own `endpoint_url`, `key` and `secret` can.
 
 **Tests.** `tests/libraries/test_standing_workers.py::test_pickled_store_keeps_the_endpoint_of_s3`, and `tests/libraries/test_gateway_namespace.py`.

@@ -14,6 +14,9 @@ The gateway cannot make a client wait beyond the client's own timeout, so it end
 | Waiting after a permanent failure too | The worker would keep its tasks forever |
 | Killing only the worker | A client in the same run would wait for it forever |
 
+A model reviewer found two faults in the first fix. Two calls for one object counted as a call that had been given up (F662): each call is now judged by its own attempts.
+Any argument like `/scratch/dask-worker/` made a process a worker (F665): only the program and its subcommand count now.
+
 **What remains.** An HTTP client without retries can return a value between its timeout and the kill. A worker does not see another run's writes, as on another copy.
 
 **Tests.** `tests/libraries/test_standing_workers.py`.

@@ -21,6 +21,7 @@ import pytest
 
 from tests.support.gateways import OFFLINE_VARIABLES, serve_version
 from tests.support.trees import create_random_bytes, write_tree
+from tests.support.users import AS_NOBODY
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 LARGE = create_random_bytes((9 << 20) + 17, 1)
@@ -261,6 +262,20 @@ def test_each_server_has_a_new_secret_and_another_host_needs_tls(cluster, endpoi
         handler = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=certificate))
         opener = urllib.request.build_opener(handler, urllib.request.ProxyHandler({}))
         assert opener.open(f"{other['http']}/large").read() == LARGE
+
+
+def test_other_user_cannot_read_with_the_secret(endpoint):
+    command = ["curl", "--silent", "--noproxy", "*", f"{endpoint['http']}/directory/small"]
+    assert subprocess.check_output(command) == b"small"
+    assert b"AccessDenied" in subprocess.check_output([*AS_NOBODY, *command])
+
+
+@pytest.mark.xfail(strict=True, reason="N21: the access key is the secret, and signatures are not checked")
+def test_presigned_url_does_not_reveal_the_secret(endpoint, create_s3_client):
+    """Signing sends no request."""
+    parameters = {"Bucket": endpoint["s3"].removeprefix("s3://"), "Key": "empty"}
+    url = create_s3_client().generate_presigned_url("get_object", parameters)
+    assert endpoint["http"].split("/")[3] not in url
 
 
 def test_request_waits_for_unavailable_data_and_for_a_new_agent(cluster, tmp_path):

@@ -268,6 +268,14 @@ def test_request_that_is_abandoned_just_before_the_exit_fails_the_run(cluster, v
     assert "waited for chunk 0 of large" in result.stderr
 
 
+@pytest.mark.parametrize(("wait_seconds", "expected_status"), [(0.2, 0), (5.5, 69)])
+def test_polars_may_cancel_a_request_soon(cluster, version, wait_seconds, expected_status):
+    script = (
+        f"{CURL} --user-agent polars/0.55 --max-time {wait_seconds} --range 0-999999 {{http}}/large || true"
+    )
+    run_script(cluster, version, script, "--max-fetch", "200kB", expected_status=expected_status)
+
+
 def test_gateway_ends_with_a_killed_launcher(cluster, version, tmp_path):
     analysis, _, gateway = start_client(cluster, version, "", tmp_path)
     analysis.process.kill()

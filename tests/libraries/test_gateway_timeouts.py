@@ -58,6 +58,11 @@ def test_fill_values_of_zarr_2_fail_the_run(start_case, tmp_path, case, role):
     assert "has abandoned `GET" in analysis.finish(69, "\n").stderr
 
 
+def test_timeout_between_connection_and_request_fails_the_run(start_case, tmp_path):
+    outcome = start_case("suspension", "{http}", tmp_path).finish(69)
+    assert outcome.stdout == "fill values\n" and "before its request" in outcome.stderr
+
+
 def test_retry_with_the_id_of_its_call_passes(start_case, tmp_path):
     analysis = start_case("retry", "{s3}", tmp_path)
     agent = stop_process(analysis, "agent")

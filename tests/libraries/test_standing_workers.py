@@ -8,6 +8,7 @@ import zlib
 
 import pytest
 
+from pinch.worker.ipc.standing_workers import COMMAND_PATTERN
 from tests.libraries.launching import create_variables
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.gateways import OFFLINE_VARIABLES, start_isolated_cluster
@@ -64,7 +65,8 @@ def hide_data_chunk(cluster, version):
 def start_worker(cluster, label, url, directory, *options, code=WORKER_CODE):
     """Return the run, once it has done one task."""
     options = ["--no-prefetch", "--stall-timeout", "0.1", *options]
-    worker = Analysis(cluster, label, code, directory, options, [url], variables={"PINCH_ON_FAILURE": "wait"})
+    variables = OFFLINE_VARIABLES | {"PINCH_ON_FAILURE": "wait"}
+    worker = Analysis(cluster, label, code, directory, options, [url], variables=variables)
     print("array/.zarray", file=worker.process.stdin, flush=True)
     assert worker.process.stdout.readline() == f"{zlib.crc32(FILES['array/.zarray'])}\n"
     return worker
@@ -123,6 +125,52 @@ def test_worker_is_ended_at_its_first_http_timeout(cluster, tmp_path):
     worker = start_worker(cluster, label, "{http}", tmp_path, "--max-fetch", "100kB", code=code)
     outcome = worker.finish(69, "array/0\n")
     assert outcome.stdout == "" and "has abandoned" in outcome.stderr
+
+
+@pytest.mark.parametrize(("attempt_count", "expected_status"), [(100, 0), (2, 69), (1, 69)])
+def test_worker_is_ended_only_if_its_sdk_gives_up(cluster, tmp_path, attempt_count, expected_status):
+    """Two threads read one object, and each of their attempts times out until the chunk is back."""
+    code = f"""
+        import concurrent.futures, sys, time, zlib, boto3, botocore.config
+
+        config = botocore.config.Config(read_timeout=1, retries={{"total_max_attempts": {attempt_count}}})
+        client = boto3.client("s3", config=config)
+
+        def read_object(key):
+            try:
+                return zlib.crc32(client.get_object(Bucket=sys.argv[1][5:], Key=key)["Body"].read())
+            except Exception:
+                time.sleep(60)
+
+        for line in sys.stdin:
+            results = concurrent.futures.ThreadPoolExecutor().map(read_object, [line.strip()] * 2)
+            print(*set(results), flush=True)
+    """
+    version = cluster.publish_files(FILES)
+    with hide_data_chunk(cluster, version):
+        worker = start_worker(cluster, version.label, "{s3}", tmp_path, "--stall-timeout", "100", code=code)
+        print("array/0", file=worker.process.stdin, flush=True)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            worker.process.wait(TIMEOUT_SECONDS if expected_status else 4)
+    assert worker.finish(expected_status).stdout == ("" if expected_status else f"{zlib.crc32(CONTENT)}\n")
+
+
+@pytest.mark.parametrize(
+    ("command", "is_worker"),
+    [
+        ("/env/bin/python3\0/env/bin/dask\0worker\0address\0", True),
+        ("python3.11\0-X\0dev\0-u\0-m\0distributed.cli.dask_worker\0", True),
+        ("/env/bin/python\0/env/bin/dask-worker\0", True),
+        ("dask worker [tcp://127.0.0.1:1]", True),
+        ("python\0-m\0dask\0scheduler\0", False),
+        ("python\0analysis.py\0--directory\0/scratch/dask-worker\0", False),
+        ("python\0/scratch/dask-worker/analysis.py\0", False),
+        ("bash\0-c\0dask worker address; python analysis.py\0", False),
+    ],
+    ids=repr,
+)
+def test_only_the_program_makes_a_process_a_worker(command, is_worker):
+    assert bool(COMMAND_PATTERN.match(command.encode())) == is_worker
 
 
 @contextlib.contextmanager

@@ -5,6 +5,7 @@ Each line of the input lets it continue, so that the test can stop and resume th
 
 import os
 import sys
+import time
 
 import aiohttp
 import fsspec
@@ -31,6 +32,21 @@ def read_zarr(timeout_seconds, is_repeated):
     wait_for_test("data" if array[:].any() else "fill values")
     if is_repeated:
         assert open_array()[:].any()
+
+
+def suspend_before_request():
+    """The timeout expires while the process does not run, after which aiohttp connects and gives up."""
+    import zarr
+
+    async def block_event_loop(*_):
+        time.sleep(0.3)
+
+    trace = aiohttp.TraceConfig()
+    trace.on_connection_create_start.append(block_event_loop)
+    options = {"timeout": aiohttp.ClientTimeout(total=0.2), "trace_configs": [trace]}
+    store = zarr.storage.FSStore(f"{url}/array", mode="r", retries=0, client_kwargs=options)
+    metadata = {".zarray": fsspec.filesystem("http").cat_file(f"{url}/array/.zarray")}
+    print("data" if zarr.Array(metadata, chunk_store=store, read_only=True)[:].any() else "fill values")
 
 
 def retry_boto3():
@@ -93,6 +109,7 @@ def open_remfile():
 CASES = {
     "short-timeout": lambda: read_zarr(0.3, is_repeated=False),
     "separate-read": lambda: read_zarr(1.5, is_repeated=True),
+    "suspension": suspend_before_request,
     "retry": retry_boto3,
     "headers": read_headers,
     "unread-chunk": leave_chunk_unread,

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from aiohttp import web
 
+from pinch.worker.gateway.connections import get_connection_state
 from pinch.worker.gateway.exchange import Exchange
 
 ZARR_2_METADATA_NAMES = (".zarray", ".zmetadata")
@@ -16,6 +17,8 @@ class AbandonmentTracker:
         # The last attempt of each call that is open or was abandoned. Of the abandoned ones without an
         # ID, only the first is kept, under the key None.
         self._last_attempts: dict[str | None, Exchange] = {}
+        # aiohttp connects only to send a request, so it has timed out if it closes a connection without one.
+        self.has_unsent_request = self._is_zarr_client_aiohttp = False
         self._zarr_directories: set[str] = set()  # The URL paths whose Zarr 2 metadata was requested.
 
     def add_exchange(self, exchange: Exchange) -> None:
@@ -31,6 +34,8 @@ class AbandonmentTracker:
         directory, _, name = exchange.request.path.rpartition("/")
         if name in ZARR_2_METADATA_NAMES:
             self._zarr_directories.add(directory)
+            user_agent = exchange.request.headers.get("User-Agent", "")
+            self._is_zarr_client_aiohttp |= "aiohttp/" in user_agent or "aiobotocore/" in user_agent
         elif self._zarr_directories and not name.startswith("."):
             while directory and directory not in self._zarr_directories:
                 directory = directory.rpartition("/")[0]
@@ -44,6 +49,12 @@ class AbandonmentTracker:
             if not get_call_id(exchange):
                 self._last_attempts.setdefault(None, exchange)
             self._on_abandoned(exchange)
+        elif self._is_zarr_client_aiohttp:  # A FIN counts as one byte.
+            self.has_unsent_request |= get_connection_state(connection.transport).received_bytes == 1
+
+    def is_retried(self, exchange: Exchange) -> bool:
+        call_id = get_call_id(exchange)
+        return call_id is not None and self._last_attempts.get(call_id) is not exchange
 
     def list_open_exchanges(self) -> list[Exchange]:
         """Return the latest one of each connection."""

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import struct
 from typing import NamedTuple
 
 TCP_ESTABLISHED = 1
-# tcpi_state, last_data_sent, last_ack_recv, bytes_acked, bytes_received and notsent_bytes.
-TCP_INFO = struct.Struct("B43xI8xI60xQQ8xI")
+# tcpi_state, last_data_sent, last_data_recv, last_ack_recv, bytes_acked, bytes_received and notsent_bytes.
+TCP_INFO = struct.Struct("B43xI4xII60xQQ8xI")
 NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, ALL_BITS = 4, 20, 1, 0xFFFFFFFF
 DIAG_REQUEST = struct.Struct("=IHH8xBB2xI2s2s16s16s4xII")  # nlmsghdr and inet_diag_req_v2.
 DIAG_REPLY = struct.Struct("=4xH66xI4xII")  # nlmsg_type, idiag_rqueue, idiag_uid and idiag_inode.
@@ -21,6 +22,7 @@ class ConnectionState(NamedTuple):
     unsent_bytes: int
     idle_seconds: float  # From the last data that was sent to the client's last packet, such as its FIN.
     silent_seconds: float  # Since that packet.
+    request_seconds: float  # Since the last data from the client.
 
 
 class ClientSocket(NamedTuple):
@@ -33,10 +35,11 @@ def get_connection_state(transport: asyncio.Transport | None) -> ConnectionState
     with contextlib.suppress(OSError, ValueError):  # The socket is closed.
         if connection := transport and transport.get_extra_info("socket"):
             data = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, TCP_INFO.size)
-            state, sent_milliseconds, packet_milliseconds, *counts = TCP_INFO.unpack(data)
-            seconds = (sent_milliseconds - packet_milliseconds) / 1000, packet_milliseconds / 1000
-            return ConnectionState._make((state == TCP_ESTABLISHED, *counts, *seconds))
-    return ConnectionState(False, 0, 0, 0, 0, 0)
+            state, *fields = TCP_INFO.unpack(data)
+            sent_seconds, request_seconds, silent_seconds = (value / 1000 for value in fields[:3])
+            times = sent_seconds - silent_seconds, silent_seconds, request_seconds
+            return ConnectionState._make((state == TCP_ESTABLISHED, *fields[3:], *times))
+    return ConnectionState(False, 0, 0, 0, 0, 0, math.inf)
 
 
 def reset_connection(transport: asyncio.Transport | None) -> None:

@@ -26,6 +26,7 @@ MIN_PIECE_BYTES, MAX_HELD_BYTES, FREE_BYTES_SHARE = 32 << 10, 24 << 20, 1 / 8
 MAX_UNREAD_SHARE, NEXT_PIECE_SHARE = 1 / 4, 1 / 2
 MIN_POLL_SECONDS, MAX_POLL_SECONDS, MAX_POLLS_PER_SECOND = 0.001, 0.2, 2000
 MIN_TIMEOUT_SECONDS = 0.4  # Such a client that leaves after a shorter wait has all that it needs.
+MAX_CANCELLATION_SECONDS = 5  # Polars cancels the requests that `head` does not need. Its failures raise.
 
 Result = TypeVar("Result")
 # It returns once the call that has failed on this client may be repeated, or raises.
@@ -77,11 +78,14 @@ class Exchange:
         A client that closes its socket with unread data sends RST, so it was not waiting. Otherwise it sends
         FIN, which acknowledges exactly the bytes that it has read.
         """
+        state, written_bytes = get_connection_state(self._transport), self.request.writer.output_size
+        is_polars = self.request.headers.get("User-Agent", "").startswith("polars/")
+        if is_polars and state.request_seconds < MAX_CANCELLATION_SECONDS:
+            return False
         if self.response is None:
             return True
         if self.request.secure:  # TCP's counters include TLS's own records.
             return self.needs_all and not self._has_all_data
-        state, written_bytes = get_connection_state(self._transport), self.request.writer.output_size
         if state.received_bytes == self._initial_state.received_bytes:  # There is no FIN.
             return self.needs_all and not state.is_open
         read_bytes = state.acknowledged_bytes - self._initial_state.acknowledged_bytes

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import gc
 import os
 import re
@@ -15,15 +14,14 @@ from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.system.watchdog import start_loop_watchdog
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway.abandonment import get_call_id
-from pinch.worker.gateway.connections import find_client_uid
 from pinch.worker.gateway.endpoint import Endpoint
 from pinch.worker.gateway.exchange import Exchange, check_current_client
 from pinch.worker.gateway.server import Gateway
 from pinch.worker.ipc.standing_workers import end_run_of_workers
 
 HEARTBEAT_SECONDS = 0.5  # For the launcher's hang detector.
-CACHED_CONNECTION_COUNT = 64
-LAST_ATTEMPT_PATTERN = re.compile(r"attempt=(\d+); max=\1\b")
+ATTEMPT_PATTERN = re.compile(r"attempt=(\d+); max=(\d+)")
+FIRST_RETRY_SECONDS = 5  # The SDKs wait for up to 1 s.
 DRAIN_TIMEOUT_SECONDS = 2  # A process outside the run may keep connecting.
 DRAIN_ITERATION_COUNT = 8  # More than the event loop needs from an accept to the request's handler.
 
@@ -32,9 +30,7 @@ class RunGateway(Gateway):
     def __init__(self, reader: VersionReader, endpoint: Endpoint, has_s3: bool) -> None:
         super().__init__(reader, endpoint)
         self._has_s3 = has_s3
-        self._find_client_uid = functools.lru_cache(CACHED_CONNECTION_COUNT)(find_client_uid)
         self._launcher_pid = os.getppid()
-        self._retried_paths: dict[str, str] = {}  # The ID of the first abandoned call for each.
 
     def _record_failure(self, error: PinchError) -> None:
         with contextlib.suppress(PinchError):  # The run has failed or ended already, or has lost its agent.
@@ -43,19 +39,21 @@ class RunGateway(Gateway):
 
     def _handle_abandonment(self, exchange: Exchange) -> None:
         """A standing worker is about to return a result, unless its SDK retries the call."""
-        call_id, request = get_call_id(exchange), exchange.request
-        is_last = LAST_ATTEMPT_PATTERN.search(request.headers.get("amz-sdk-request", ""))
-        is_retried = (
-            call_id and not is_last and self._retried_paths.setdefault(request.raw_path, call_id) == call_id
-        )
-        if not is_retried and end_run_of_workers(self._launcher_pid):
+        match = ATTEMPT_PATTERN.search(exchange.request.headers.get("amz-sdk-request", ""))
+        if not get_call_id(exchange) or (match and match[1] == match[2]):
+            self._end_workers(exchange)
+        elif not match:  # A first attempt does not state their number.
+            asyncio.get_running_loop().call_later(FIRST_RETRY_SECONDS, self._end_workers, exchange)
+
+    def _end_workers(self, exchange: Exchange) -> None:
+        if not self._tracker.is_retried(exchange) and end_run_of_workers(self._launcher_pid):
             self._record_failure(UnavailableError(self._describe_abandonment(exchange)))
 
     def _check_client(self, exchange: Exchange, has_secret: bool, bucket: str) -> None:
         """Every user can see an expanded {http} in the list of processes."""
-        uid = self._find_client_uid(exchange.request.transport)
-        is_owner = uid in (None, 0, os.geteuid())
+        is_owner = self._is_owner(exchange)
         if has_secret and not is_owner:
+            uid = self._find_client_uid(exchange.request.transport)
             self._record_failure(UnavailableError(f"the gateway has refused a request of user {uid}"))
         elif bucket and is_owner and self._has_s3 and not has_secret:
             message = (
@@ -79,9 +77,9 @@ class RunGateway(Gateway):
                 has_pending_connection = bool(poller.poll(0))
                 for _ in range(DRAIN_ITERATION_COUNT):
                     await asyncio.sleep(0)
-            if exchange := self._tracker.find_abandoned_exchange():
+            if timeout := self._find_timeout():
                 message = (
-                    f"{self._describe_abandonment(exchange)}. If it cancels requests by design, use "
+                    f"{timeout}. If it cancels requests by design, use "
                     "{data}, or {s3} for Zarr's LRUStoreCache, or check the output and accept it with "
                     "`pinch output adopt`"
                 )

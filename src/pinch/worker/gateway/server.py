@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hmac
 import html
+import os
 import resource
 import socket
 import ssl
@@ -30,7 +31,7 @@ from pinch.worker.gateway.conditions import (
     has_closed_range,
     select_range,
 )
-from pinch.worker.gateway.connections import reset_connection
+from pinch.worker.gateway.connections import find_client_uid, reset_connection
 from pinch.worker.gateway.endpoint import REGION, Endpoint
 from pinch.worker.gateway.exchange import MIN_PIECE_BYTES, PIECE_BYTES, Exchange, FileResponse
 from pinch.worker.gateway.index import AmbiguousLinkError, create_index, is_link_decoder
@@ -41,7 +42,7 @@ THREAD_COUNT = 64  # Each waits for one miss.
 KEEPALIVE_SECONDS = 7 * 86400  # The close of an idle connection can cross a request, which then fails.
 # A client may ask for a whole file only to learn its size, as remfile does.
 MAX_OPEN_ENDED_HINT_BYTES = 16 << 20
-CACHED_PATH_COUNT = 64
+CACHED_PATH_COUNT = CACHED_CONNECTION_COUNT = 64
 METHODS = ("GET", "HEAD", "OPTIONS")
 
 
@@ -69,6 +70,7 @@ class Gateway:
         self._endpoint = endpoint
         self._cors_origins = cors_origins
         self._find_target = lru_cache(CACHED_PATH_COUNT)(partial(find_target, reader.manifest))
+        self._find_client_uid = lru_cache(CACHED_CONNECTION_COUNT)(find_client_uid)
         self._tracker = AbandonmentTracker(self._handle_abandonment)
 
     def _handle_read_failure(self, client: AgentClient, error: PinchError) -> None:
@@ -83,6 +85,9 @@ class Gateway:
         if not has_secret:
             raise RequestError(HTTPStatus.FORBIDDEN, "AccessDenied", "the request lacks the gateway's secret")
 
+    def _is_owner(self, exchange: Exchange) -> bool:
+        return self._find_client_uid(exchange.request.transport) in (None, 0, os.geteuid())
+
     def _handle_abandonment(self, exchange: Exchange) -> None:
         """Called as soon as a client has left `exchange` without its data. A retry may follow."""
 
@@ -96,6 +101,17 @@ class Gateway:
             f"{exchange.awaited_data} in {self._endpoint.label}. It may have taken the data for absent: "
             "raise its timeout"
         )
+
+    def _find_timeout(self) -> str | None:
+        """Call this last. Return why a client may have taken data for absent after its own timeout."""
+        if exchange := self._tracker.find_abandoned_exchange():
+            return self._describe_abandonment(exchange)
+        if self._tracker.has_unsent_request:
+            return (
+                f"a client of a Zarr 2 array in {self._endpoint.label} has closed a connection before its "
+                "request, as after a suspension. It may have taken a chunk for absent: raise its timeout"
+            )
+        return None
 
     @contextlib.asynccontextmanager
     async def serve_requests(

@@ -6,12 +6,14 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Collection
+from http import HTTPStatus
 
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.gateway.endpoint import Endpoint
 from pinch.worker.gateway.exchange import Exchange
+from pinch.worker.gateway.s3 import RequestError
 from pinch.worker.gateway.server import Gateway
 from pinch.worker.mount.standalone.recovery import AgentRecovery
 
@@ -34,6 +36,13 @@ class StandaloneGateway(Gateway):
 
     def _handle_read_failure(self, client: AgentClient, error: PinchError) -> None:
         self._recovery.wait_for_agent(client, error)
+
+    def _check_client(self, exchange: Exchange, has_secret: bool, bucket: str) -> None:
+        """Without TLS it listens on loopback, where every user can see a client's URL in `ps`."""
+        super()._check_client(exchange, has_secret, bucket)
+        if not (exchange.request.secure or self._is_owner(exchange)):
+            message = "`pinch serve` answers other users only with --tls-certificate"
+            raise RequestError(HTTPStatus.FORBIDDEN, "AccessDenied", message)
 
     def _handle_abandonment(self, exchange: Exchange) -> None:
         if time.monotonic() >= self._next_notice_time:
@@ -61,6 +70,4 @@ class StandaloneGateway(Gateway):
             on_ready()
             await is_stopped.wait()
             await asyncio.sleep(SETTLE_SECONDS)
-            self.failure = self._find_interruption()
-            if exchange := self._tracker.find_abandoned_exchange():
-                self.failure = self.failure or self._describe_abandonment(exchange)
+            self.failure = self._find_interruption() or self._find_timeout()

@@ -17,7 +17,11 @@ from pinch.worker.ipc.supervisors import RUN_SUPERVISOR_NAME, TASK_SUPERVISOR_NA
 
 ON_FAILURE_VARIABLE = "PINCH_ON_FAILURE"
 WAIT_ENTRY, EXIT_ENTRY = (f"{ON_FAILURE_VARIABLE}={choice}".encode() for choice in ("wait", "exit"))
-COMMAND_PATTERN = re.compile(rb"\b(dask[-\0 ](worker|spec)|distributed\.cli\.dask_(worker|spec))(?![-\w.])")
+# The program, or an interpreter's script or module, and its subcommand. A process title has spaces instead.
+COMMAND_PATTERN = re.compile(
+    rb"([^\0]*python[^\0/]*\0(-[WX]\0[^\0]*\0|-[^\0]*\0)*)?([^\0]*/|-m)?"
+    rb"(dask[-\0 ]|distributed[./]cli[./]dask_)(worker|spec)(\.py)?([\0 ]|$)"
+)
 
 
 def list_run_pids(launcher_pid: int) -> list[int]:
@@ -31,7 +35,7 @@ def has_entry(pid: int, entry: bytes) -> bool:
 
 
 def is_standing_worker(pid: int) -> bool:
-    return has_entry(pid, WAIT_ENTRY) or bool(COMMAND_PATTERN.search(read_process_file(pid, "cmdline")))
+    return has_entry(pid, WAIT_ENTRY) or bool(COMMAND_PATTERN.match(read_process_file(pid, "cmdline")))
 
 
 def has_waiting_worker(launcher_pid: int) -> bool:

@@ -1,0 +1,94 @@
+"""Open bugs of notebooks, standing workers and scripts without a launcher."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from tests.libraries.launching import create_variables
+from tests.support.runs import run_script, write_script
+from tests.support.waiting import TIMEOUT_SECONDS
+
+METADATA = {
+    "zarr_format": 2,
+    "dtype": "|u1",
+    "order": "C",
+    "fill_value": 0,
+    "compressor": None,
+    "filters": None,
+}
+FILES = {
+    f"{name}/{key}": content
+    for name, size in (("small", 50_000), ("large", 500_000))
+    for key, content in (
+        (".zarray", json.dumps(METADATA | {"shape": [size], "chunks": [size]}).encode()),
+        ("0", b"\x01" * size),
+    )
+}
+
+
+@pytest.mark.pinned
+@pytest.mark.xfail(strict=True, reason="N24: an interrupt leaves Zarr's threads in their reads")
+def test_zarr_reads_again_after_an_interrupted_read(cluster, tmp_path):
+    """The limit stalls only the large array."""
+    code = """
+        import contextlib, os, signal, sys, pinch, zarr
+
+        os.environ["PINCH_ON_FAILURE"] = "wait"
+        zarr.config.set({"threading.max_workers": 1})
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        dataset = pinch.open(sys.argv[1], max_fetch="200kB")
+        for array in [zarr.open(dataset.get_store(name), mode="r") for name in ("large", "small")]:
+            signal.alarm(2)
+            with contextlib.suppress(KeyboardInterrupt):
+                print(array[0], flush=True)
+        os._exit(0)
+    """
+    assert run_script(cluster, code, tmp_path, cluster.publish_files(FILES).label).stdout == "1\n"
+
+
+@pytest.mark.pinned
+@pytest.mark.xfail(strict=True, reason="N25: the agent and its versions last as long as the nanny")
+def test_restarted_dask_worker_has_no_version(cluster, tmp_path):
+    code = """
+        import subprocess, sys, distributed, pinch
+
+        def open_version(label):
+            import pinch
+            return pinch.open(label).version
+
+        def resolve_name(name):
+            import pinch
+            return pinch.resolve(name)
+
+        with distributed.Client(n_workers=0, host="127.0.0.1", dashboard_address=None) as client:
+            options = [client.scheduler.address, "--no-dashboard", "--host", "127.0.0.1"]
+            with subprocess.Popen([sys.executable, "-m", "dask", "worker", *options]) as worker:
+                try:
+                    client.submit(open_version, f"{sys.argv[1]}@1").result()
+                    client.restart()
+                    print(client.submit(resolve_name, sys.argv[1]).result())
+                finally:
+                    worker.terminate()
+    """
+    name = cluster.publish_files({"value": b"1"}).dataset_name
+    cluster.publish_files({"value": b"2"}, name)
+    assert run_script(cluster, code, tmp_path, name).stdout == f"{name}@2\n"
+
+
+@pytest.mark.xfail(strict=True, reason="N26: the message goes to pytest's capture, which it never prints")
+def test_failed_read_under_pytest_names_the_chunk(cluster, tmp_path):
+    code = f"""
+        import pinch
+
+        def test_read():
+            label = {cluster.publish_files(FILES).label!r}
+            pinch.open(label, max_fetch="100kB", stall_timeout=0.1).open("large/0").read()
+    """
+    command = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", write_script(tmp_path, code)]
+    environment = cluster.environment | create_variables()
+    result = subprocess.run(
+        command, env=environment, cwd=tmp_path, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+    )
+    assert result.returncode == 69 and "chunk 0 of large/0" in result.stdout + result.stderr
