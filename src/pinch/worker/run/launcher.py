@@ -27,7 +27,6 @@ from pinch.worker.ipc.messages import (
     Report,
 )
 from pinch.worker.ipc.mount_root import is_version_path, resolve_path
-from pinch.worker.ipc.path_log import log_url
 from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, format_pins
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.ipc.supervisors import TASK_VARIABLE
@@ -151,6 +150,8 @@ class Launcher:
 
     def _log_urls(self, log_path: bytes) -> None:
         """The task may pass {url} to a process outside the run, whose reads no one logs."""
+        from pinch.worker.ipc.path_log import log_url
+
         paths = map(os.fsencode, self._plan.template.list_paths_after("url"))
         if not all(log_url(log_path, self._versions[0].dataset_name, path) for path in paths):
             self._notifier.send_request(OpenVersion(self._versions[0].label, has_unlogged_reads=True))
