@@ -9,6 +9,7 @@ import pytest
 
 from tests.libraries.launching import create_analysis_command, run_command
 from tests.support.gateways import OFFLINE_VARIABLES, start_isolated_cluster
+from tests.support.object_store import create_client_environment, run_minio
 from tests.support.trees import write_tree
 
 NAMES = ["a", "a.txt", "a-b", "10µm", "müller", "日本語", "LFP band", "c=a", "a+b"]
@@ -120,3 +121,24 @@ def test_key_with_a_leading_slash_fails_the_run(cluster, tmp_path, monkeypatch):
         cluster, command, tmp_path, cluster.publish_files(ZARR_FILES).label, expected_status=69
     )
     assert "remove the second slash" in result.stderr
+
+
+def test_s3fs_sees_an_empty_directory_as_in_any_object_store(cluster, tmp_path, monkeypatch):
+    """Its `isdir` and its `walk` send one request, so a directory that exists has an entry without a name."""
+    code = """if True:
+        import sys, boto3, fsspec
+
+        file_system, root = fsspec.url_to_fs(sys.argv[1], use_listings_cache=False)
+        if sys.argv[2] == "create":
+            file_system.mkdir(root)
+            boto3.client("s3").put_object(Bucket=root, Key="empty/")
+        path = f"{root}/empty"
+        print(file_system.isdir(path), next(file_system.walk(path))[1:], len(file_system.find(path)))
+    """
+    label = cluster.publish_files({"empty": None, "file": b"1"}).label
+    with run_minio(tmp_path) as (port, _):
+        for name, value in create_client_environment(port).items():
+            monkeypatch.setenv(name, value)
+        expected = run_command(cluster, [sys.executable, "-c", code, "s3://copy", "create"], tmp_path).stdout
+    actual = run_command(cluster, [sys.executable, "-c", code, "{s3}", "read"], tmp_path, label).stdout
+    assert actual == expected == "True ([], ['']) 1\n"

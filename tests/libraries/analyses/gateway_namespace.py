@@ -66,12 +66,15 @@ def compare_s3_clients(paths):
     )
     assert sorted(item.removeprefix(f"{root}/") for item in file_system.find(root)) == files
     assert [item["Key"] for item in boto3.client("s3").list_objects_v2(Bucket=root)["Contents"]] == files
-    assert sorted(item["path"] for item in obstore.store.S3Store(root).list().collect()) == files
+    store = obstore.store.S3Store(root)
+    assert sorted(item["path"] for item in store.list().collect()) == files
     arrow_system = pyarrow.fs.FileSystem.from_uri(f"{url}?region=us-east-1")[0]
     for path in paths:
         is_directory = (
             arrow_system.get_file_info(f"{root}/{path.decode()}").type == pyarrow.fs.FileType.Directory
         )
+        keys = [item["path"] for item in store.list(path.decode()).collect()]
+        assert keys == [key for key in files if key.startswith(f"{path.decode()}/")], path
         assert is_directory == (path.decode() not in files), path
 
 

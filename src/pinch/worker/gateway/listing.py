@@ -83,9 +83,9 @@ def list_page(
 ) -> list[tuple[bytes, File | None]]:
     """Return up to `max_count` keys with their files, and common prefixes with None.
 
-    Only the listing of an empty directory itself has its marker: s3fs's `find` would count it as a file.
+    Only a delimited listing of an empty directory has its marker, which most clients count as a file.
     """
-    if prefix > after and (directory := find_marker(manifest, prefix)):
+    if delimiter and prefix > after and (directory := find_marker(manifest, prefix)):
         return [(prefix, directory)]
     page: list[tuple[bytes, File | None]] = []
     for key, file in iterate_keys(manifest, prefix, after, is_recursive=delimiter != b"/"):
