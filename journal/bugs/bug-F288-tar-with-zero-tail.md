@@ -20,4 +20,9 @@ The remainder is a tail of zeros that were written, compressed or served remotel
 file ends in zeros, and which has no later files. Headers have checksums, but data has none, and there is no count of members. That archive must be imported
 (`test_tar_whose_last_member_ends_in_zeros_is_imported`). No fix is left to try. `test_tar_with_zeros_from_its_last_member_is_refused` is the expected failure.
 
+## The refusal of a sparse file is restored
+
+An audit of the tests found that 6bc9558d had dropped it. A local tar file that ends in a hole may now have only the zeros that tar itself adds, unless `--sha256` matches. So an intact
+archive that was copied with holes needs the checksum only if its last file ends in a zero byte, or its records exceed 10 KiB. The test is `test_interrupted_download_into_a_sparse_file_is_refused`.
+
 Any tester, reviewer or developer that this file credits was a model.

@@ -37,4 +37,8 @@ Then only the chunks that a publish reads anyway were searched for `/pinch-mount
 
 Its refusal also comes only after the whole upload, and it does not see a chunk whose digest an earlier publish has cached.
 
+## Every publish
+
+**Fix.** The second attempt, for every kind of source: see [references.md](../references.md). The test is `tests/libraries/test_saved_references.py::test_publish_refuses_a_reference_to_a_path_of_pinch_each_time`.
+
 Any tester, reviewer or developer that this file credits was a model.

@@ -150,3 +150,12 @@ def test_published_output_directory_has_the_modes_of_its_run(cluster, tmp_path, 
         cluster, version, tmp_path / "unused", f"cd {os.path.relpath('output/new', path or '.')}"
     )
     assert [actual[path][0] for path in expected] == [mode for mode, _ in expected.values()]
+
+
+def test_appended_output_directory_renews_the_directories_that_its_run_has_changed(cluster, tmp_path):
+    name = (version := cluster.publish_files(FILES)).dataset_name
+    old = list_entries(cluster, version, tmp_path / "unused")
+    expected = list_entries(cluster, version, tmp_path / "output", "put 1 a/d/new; mv a/d/new a/d/x")
+    cluster.run_pinch("publish", tmp_path / "output", name, "--base", name, "--overwrite")
+    actual = list_entries(cluster, cluster.list_versions(name)[-1], tmp_path / "unused")
+    assert compare_listings(old, actual) == compare_listings(old, expected)

@@ -257,3 +257,13 @@ def test_tar_header_is_no_user_block(tmp_path):
     for name, expected in {"a.h5": True, "raw.h5": True, "a.tar": False}.items():
         with open(tmp_path / name, "rb") as file:
             assert has_signature(file, os.path.getsize(file.name)) == expected
+
+
+def test_task_may_refer_to_a_file_of_the_study_that_it_has_read(cluster, name):
+    program = 'write_reference(f"{sys.argv[1]}/a.nwb", "virtual source", "../sub/raw.h5")'
+    options = [name, "--task", "new", "--study"]
+    result = run_python(cluster, [*options, create_dataset_name()], program, "{results}", check=False)
+    assert result.returncode == 74 and "would not be found" in result.stderr
+    run_python(cluster, [*options, name], program, "{results}")
+    cluster.run_pinch("study", "commit", name, "--expect", "1")
+    assert json.loads(run_python(cluster, [name], READ_CASES, "", "{data}/new").stdout) == {"a": 1}

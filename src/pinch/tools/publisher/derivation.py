@@ -7,7 +7,7 @@ import sqlite3
 import stat
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Iterator
 from itertools import chain, groupby, islice
 from operator import itemgetter
 from typing import NamedTuple
@@ -70,11 +70,18 @@ class DerivedManifestWriter(ManifestWriter, abc.ABC):
 class ManifestEditor(DerivedManifestWriter):
     """For `pinch publish --base`, which merges directories."""
 
-    def __init__(self, database: sqlite3.Connection, files: SourceFileTable, derivation: Derivation) -> None:
+    def __init__(
+        self,
+        database: sqlite3.Connection,
+        files: SourceFileTable,
+        derivation: Derivation,
+        retimed_paths: Collection[bytes] = (),
+    ) -> None:
         super().__init__(database, derivation.directory)
         self.derivation = derivation
         self.repeated_time_ns = 0  # If it is set, the derivation repeats an earlier one with that time_ns.
         self._files = files
+        self._retimed_paths = [self.get_version_path(path) for path in retimed_paths if files.has_file(path)]
         self._entries = BlobTable(database, "entries")
         self._removed_keys = BlobTable(database, "removed")
 
@@ -157,7 +164,7 @@ class ManifestEditor(DerivedManifestWriter):
         return ManifestSummary(builder.finish_manifest(), size, file_count)
 
     async def _touch_directories(self, base: VersionTree) -> list[Edit]:
-        """Return the base's directories that gain or lose an entry, with the current time as their mtime."""
+        """Return with a new mtime the directories that gain or lose an entry, or that a run has changed."""
         paths = [path for path, _ in self._list_parent_directories()]
         source_paths = (self.get_version_path(file.path) for file in self._files.iterate_in_manifest_order())
         new_counts = Counter(os.path.dirname(path) for path in chain(paths, source_paths) if path)
@@ -165,6 +172,7 @@ class ManifestEditor(DerivedManifestWriter):
             new_counts[os.path.dirname(path)] -= bool(path)
         removed_keys = await base.find_items(map(create_entry_key, self.derivation.removed_paths))
         directories = {*+new_counts, *(os.path.dirname(parse_entry_key(key)) for key in removed_keys)}
+        directories.update(self._retimed_paths)
         entries = await base.find_items(
             create_entry_key(path) for path in directories if not self._is_removed(path)
         )

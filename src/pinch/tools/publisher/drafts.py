@@ -309,10 +309,11 @@ class PinnedAppendDraft(AppendDraft):
 
 
 def create_draft(context: DraftContext) -> Draft:
-    _, files, database, _, options = context.input
+    source, files, database, _, options = context.input
     if options.create_writer:
         return DerivedDraft(context, options.create_writer(database, context.versions.metadata))
     if options.derivation:
         draft_type = PinnedAppendDraft if options.derivation.base else AppendDraft
-        return draft_type(context, ManifestEditor(database, files, options.derivation))
+        editor = ManifestEditor(database, files, options.derivation, source.list_retimed_directories())
+        return draft_type(context, editor)
     return CompleteDraft(context)

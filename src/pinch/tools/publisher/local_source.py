@@ -4,7 +4,7 @@ import os
 from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from pathlib import Path
-from urllib.parse import quote_from_bytes
+from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 import psutil
 
@@ -60,6 +60,14 @@ class LocalSource(PublishSource):
             if state := states.get(directory):
                 return state.get_mode(quote_from_bytes(os.path.relpath(path, directory)), file.mode)
         return file.mode
+
+    def list_retimed_directories(self) -> list[bytes]:
+        paths = (
+            os.path.relpath(os.path.join(directory, unquote_to_bytes(path)), self._real_root)
+            for directory, state in self._filter.output_states.items()
+            for path in state.directory_times
+        )
+        return [b"" if path == b"." else path for path in paths]
 
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         if not self._allows_hard_links:

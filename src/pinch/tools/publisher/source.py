@@ -123,6 +123,10 @@ class PublishSource(abc.ABC):
     def get_version_mode(self, file: SourceFile) -> int:
         return file.mode
 
+    def list_retimed_directories(self) -> list[bytes]:
+        """Return the paths of a version's directories whose mtime the source's runs have changed."""
+        return []
+
 
 def create_directory(path: bytes) -> SourceFile:
     return SourceFile(path, stat.S_IFDIR | 0o755, 0, 0, 0, 0, 0)

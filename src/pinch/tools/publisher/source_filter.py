@@ -50,7 +50,7 @@ class SourceFilter(PathFilter):
         self._state_directories = {
             os.path.realpath(os.fsencode(path)) for path in (get_history_directory(), get_cache_directory())
         }
-        self.output_states: dict[bytes, OutputState] = {}  # By absolute path, if they have `modes`.
+        self.output_states: dict[bytes, OutputState] = {}  # By absolute path.
         self._checked_directories: set[str] = set()
         self._partial_paths: list[str] = []  # Absolute, of the output directories among those.
 
@@ -138,7 +138,7 @@ class SourceFilter(PathFilter):
 
     def _load_output(self, directory: bytes) -> list[bytes]:
         """Return the partial paths of `directory`. Raises OutputError."""
-        if (state := load_output_state(directory)) and state.modes:
+        if state := load_output_state(directory):
             self.output_states[directory.rstrip(b"/")] = state
         return list_partial_paths(directory)
 

@@ -11,7 +11,7 @@ from urllib.parse import unquote_to_bytes
 from msgspec.structs import replace
 
 from pinch.common.config import ClientConfig
-from pinch.common.errors import UsageError
+from pinch.common.errors import NotFoundError, UsageError
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.common.transport.tasks import capture_error, gather_all
@@ -19,6 +19,8 @@ from pinch.model.digest import ChunkReference
 from pinch.model.messages import AttemptEnd, CommitRequest, PublishRegistration
 from pinch.model.studies import Attempt
 from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.datasets.fetcher import open_fetcher
+from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import BatchProcessPool, get_default_process_count
 from pinch.tools.publisher.confirmation import RefusalLimit
 from pinch.tools.publisher.digest_cache import DigestCache
@@ -27,7 +29,7 @@ from pinch.tools.publisher.spool import PieceTable, SourceFileTable, open_spool
 from pinch.tools.publisher.transfer import SourceTransfer
 from pinch.tools.publisher.uploader import Confirmation
 from pinch.tools.saving.plan import SavePlan
-from pinch.tools.saving.references import RunResolver, scan_references
+from pinch.tools.saving.references import RunResolver, StoredReferences, check_references, scan_references
 from pinch.tools.saving.run_directory import RunDirectory, describe_writer
 from pinch.tools.saving.run_view import compute_results_view
 from pinch.tools.saving.selection import escape_path
@@ -54,6 +56,24 @@ def _open_results(end: RunEnd) -> Iterator[RunDirectory]:
     if record is None or record.run.run_id != end.run.run_id or load_state(path):
         raise UsageError(f"another run has written to {path}")
     yield RunDirectory(path, end.run, {unquote_to_bytes(file.path): file for file in record.files}, None)
+
+
+async def _check_references(
+    source: RecordedSource, references: StoredReferences, task: TaskIdentity, metadata: MetadataClient
+) -> None:
+    """If the task has read a version of its own study, the other tasks' files there are valid targets."""
+    async with contextlib.AsyncExitStack() as stack:
+        tree, run = None, source.directory.run
+        if run.version.partition("@")[0] == task.study_name:
+            with contextlib.suppress(NotFoundError):
+                fetcher = open_fetcher(
+                    metadata, f"{task.study_name}@{run.manifest_digest}", task.timeout_seconds
+                )
+                tree = VersionTree(await stack.enter_async_context(fetcher))
+        view = await compute_results_view(tree, source.directory, source.prefix)
+        resolver = RunResolver(source, view, tree)
+        resolved = await resolver.resolve_references(references, metadata, task.timeout_seconds)
+        await check_references(source, resolved, view.files, tree, (), tree)
 
 
 def upload_results(
@@ -90,10 +110,9 @@ def upload_results(
             async def prepare_upload() -> PublishRegistration:
                 return decode_message(await send_request(f"{task.study_path}/uploads"), PublishRegistration)
 
-            view = await compute_results_view(None, directory, prefix)
-            resolver = RunResolver(source, view, None)
-            resolved = await resolver.resolve_references(references, metadata, task.timeout_seconds)
-            plan = SavePlan(source, view, False, False, resolved)
+            if references:
+                await _check_references(source, references, task, metadata)
+            plan = SavePlan(source, await compute_results_view(None, directory, prefix), False, False, [])
             manifest = SaveWriter(plan, writer, database, extra_items)
             await manifest.select_edits(None, lambda manifest_digest: None)
             # The connection for the last request is opened meanwhile.
