@@ -53,6 +53,19 @@ def test_run_ends_after_a_partial_hang(cluster, tmp_path, injected_code, expecte
     assert expected_notice in start_analysis(cluster, tmp_path, injected_code).finish(69).stderr
 
 
+def test_run_ends_if_its_server_is_killed_during_its_own_open(cluster, tmp_path):
+    injected_code = """
+        from pinch.worker.mount.filesystem.operations import Operations
+        def kill_server(operations, node_id, arguments, thread_id):
+            if thread_id in operations._server_thread_ids:
+                os.kill(os.getpid(), 9)
+            operations._readahead.request_pages(node_id, 0, 1)
+            threading.Event().wait()
+        Operations._open_file = kill_server
+    """
+    start_analysis(cluster, tmp_path, injected_code).finish(69)
+
+
 def test_request_that_waits_for_a_slow_agent_is_no_deadlock(cluster, tmp_path):
     """The delay is several times the timeout for a deadlock."""
     injected_code = """

@@ -92,8 +92,12 @@ def test_store_through_a_mapping_changes_the_mtime_once(cluster, label, tmp_path
             if index % 7 == 6:
                 mapping.flush()
         assert sorted(set(times)) == times
-        mapping.close()
+        mapping.flush()
         assert os.stat(name).st_mtime_ns == times[-1]
+        mapping[0] = 2
+        os.utime(name, (1000, 1000))
+        mapping.close()
+        assert os.stat(name).st_mtime == 1000
     """
     options = ["--output-directory", tmp_path / "output"]
     Analysis(cluster, label, code, tmp_path, options, ["{data}", name], (), variables).finish()

@@ -9,7 +9,8 @@ import psutil
 import pytest
 
 from benchmarks.cache_sampler import sample_cache_bytes
-from tests.support.page_cache import sample_unmapped_bytes
+from tests.faults.test_known_issues import check_symptom, mark_known_issue
+from tests.support.page_cache import SYS_CACHESTAT, sample_unmapped_bytes
 from tests.support.runs import Analysis, write_script
 from tests.support.trees import create_random_bytes, write_tree
 
@@ -254,3 +255,37 @@ def test_pages_of_a_read_file_do_not_stay(cluster, tmp_path, variant):
     ]
     variables = {"PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[2]), *sys.path])}
     Analysis(cluster, label, code, tmp_path, options, ["{data}", variant], (), variables).finish()
+
+
+@pytest.mark.parametrize(
+    "statement, variables",
+    [
+        pytest.param(
+            "while os.read(descriptor, 1 << 20): pass",
+            {"PINCH_BUFFERED_MOUNT": "1"},
+            marks=mark_known_issue("N15: before Linux 6.9, all reads stay in the page cache"),
+            id="buffered",
+        ),
+        pytest.param(
+            "with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping: mapping[:: mmap.PAGESIZE]",
+            {},
+            marks=mark_known_issue("N14: unmapped pages stay until their file is idle"),
+            id="unmapped",
+        ),
+    ],
+)
+def test_page_cache_is_within_the_budget_just_after_a_read(cluster, tmp_path, statement, variables):
+    code = f"""
+        import ctypes, mmap, os, sys
+        descriptor, statistics = os.open(sys.argv[1] + "/data.bin", os.O_RDONLY), (ctypes.c_uint64 * 5)()
+        {statement}
+        whole_file = (ctypes.c_uint64 * 2)()
+        assert not ctypes.CDLL(None).syscall({SYS_CACHESTAT}, descriptor, whole_file, statistics, 0)
+        print(statistics[0] * mmap.PAGESIZE)
+    """
+    label = cluster.publish_files({"data.bin": bytes(32 * MIB)}).label
+    options = ["--cache-budget", "16MiB", "--max-fetch", "100%"]
+    cached_bytes = int(
+        Analysis(cluster, label, code, tmp_path, options, ["{data}"], (), variables).finish().stdout
+    )
+    check_symptom(cached_bytes > 16 * MIB, cached_bytes)

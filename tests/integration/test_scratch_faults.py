@@ -14,6 +14,7 @@ import pytest
 
 from benchmarks.cgroup import create_memory_cgroup
 from pinch.worker.agent import scratch
+from tests.faults.test_known_issues import check_symptom, mark_known_issue
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
@@ -400,3 +401,20 @@ def test_cache_releases_scratch_space_to_the_analysis(cluster, tmp_path, scratch
         wait_until(lambda: shutil.disk_usage(scratch_directory).free < output_mib * MIB)
         print(file=analysis.process.stdin, flush=True)
         assert analysis.finish().stdout == expected_line
+
+
+@mark_known_issue("N16: the disk tier yields only to space that has been taken")
+def test_one_large_allocation_gets_the_space_of_the_cache(cluster, version, tmp_path, scratch_directory):
+    status = os.statvfs(scratch_directory)
+    code = f"""{CHECKSUM}
+    try:
+        descriptor = os.open("{scratch_directory}/large.bin", os.O_WRONLY | os.O_CREAT)
+        os.posix_fallocate(descriptor, 0, {status.f_bavail * status.f_frsize - 16 * MIB})
+    except OSError as error:
+        print(error)
+    """
+    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(scratch_directory)}
+    outcome = Analysis(
+        cluster, version.label, code, tmp_path, ["--max-fetch", "100%"], variables=variables
+    ).finish()
+    check_symptom("No space left" in outcome.stdout, outcome.stdout)

@@ -179,3 +179,9 @@ def test_sparse_sweep_of_each_directory_fetches_no_other_directory(is_quiet):
 def test_consecutive_frames_do_not_buy_their_directory():
     result = simulate_frame_sampler(lambda frames, rng: frames[rng.randrange(40) :][:10])
     assert result.fetched_blocks < 3 * result.distinct_blocks
+
+
+@pytest.mark.xfail(strict=True, reason="F580: a part of a region that does not fit is fetched too")
+def test_random_reads_of_a_file_that_does_not_fit_fetch_little_more_than_they_need():
+    result = create_simulation().run(draw_reads(b"a.bin", 190 * MIB, 200, 4 * KIB))
+    assert result.fetched_blocks <= 2 * result.distinct_blocks

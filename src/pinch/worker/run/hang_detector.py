@@ -122,6 +122,8 @@ class HangDetector:
         self._seconds_since_signal += CHECK_SECONDS
         for process in self._processes:
             process.check_progress()
+            if read_thread_state(process.pid) == b"Z":  # The kernel sends none while a thread remains.
+                os.kill(os.getpid(), signal.SIGCHLD)
             hang_seconds = max(process.idle_seconds, process.spin_seconds)
             was_signaled = self._seconds_since_signal <= hang_seconds + SIGNAL_GRACE_SECONDS
             timeout_seconds = SIGNAL_TIMEOUT_SECONDS if was_signaled else self._timeout_seconds

@@ -96,6 +96,7 @@ class Operations:
             Opcode.OPEN: self._open_file,
             Opcode.READ: self._reads.read_file,
             Opcode.WRITE: self._write_file,
+            Opcode.SETATTR: self._set_attributes,
             Opcode.OPENDIR: listings.open_directory,
             Opcode.READDIR: functools.partial(listings.read_directory, False),
             Opcode.READDIRPLUS: functools.partial(listings.read_directory, True),
@@ -185,6 +186,30 @@ class Operations:
                     self._threads.pass_lead()
                     drop_pages()
         return reply
+
+    def _set_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
+        """The writeback of an earlier store must not replace a new mtime.
+
+        The caller has the inode lock, so the invalidation meets no cached `write`. A truncation blocks it.
+        """
+        set_attributes = functools.partial(
+            self._writes.table[Opcode.SETATTR], node_id, memoryview(bytes(arguments)), thread_id
+        )
+
+        def write_back_first() -> bytes | memoryview:
+            self._handles.invalidate_range(node_id, 0, 0)
+            return set_attributes()
+
+        valid, node = kernel.SETATTR_IN.unpack_from(arguments)[0], self._nodes.get(node_id)
+        sets_time = valid & (kernel.FATTR_MTIME | kernel.FATTR_SIZE) == kernel.FATTR_MTIME
+        if (
+            sets_time
+            and node
+            and node.may_have_stores
+            and self._defer_reply(self._write_replies, write_back_first)
+        ):
+            return b""
+        return set_attributes()
 
     def _mark_stale_range(self, node: Node, start: int, end: int) -> None:
         """A page that was read before a direct write may be dirty. Its writeback must not undo that write."""

@@ -32,7 +32,10 @@ class ReplyQueue:
         try:
             while True:
                 unique, compute_reply = self._jobs.get()
-                kernel.send_reply(self._descriptor, unique, compute_reply())
+                try:
+                    kernel.send_reply(self._descriptor, unique, compute_reply())
+                except kernel.OperationError as error:
+                    kernel.send_reply(self._descriptor, unique, b"", error.error_number)
         except BaseException:
             traceback.print_exc()
             os._exit(os.EX_SOFTWARE)
