@@ -176,6 +176,7 @@ def test_abandoned_request_fails_the_run(cluster, version, tmp_path, stopped_rol
     assert "has abandoned" in analysis.finish(69).stderr
 
 
+@pytest.mark.low_load
 @pytest.mark.parametrize("headers", [{}, {"Range": "bytes=0-"}], ids=["whole", "open-ended"])
 @pytest.mark.parametrize(
     ("read_bytes", "expected_line", "expected_status"),
@@ -268,6 +269,7 @@ def test_request_that_is_abandoned_just_before_the_exit_fails_the_run(cluster, v
     assert "waited for chunk 0 of large" in result.stderr
 
 
+@pytest.mark.low_load
 @pytest.mark.parametrize(("wait_seconds", "expected_status"), [(0.2, 0), (5.5, 69)])
 def test_polars_may_cancel_a_request_soon(cluster, version, wait_seconds, expected_status):
     script = (

@@ -103,6 +103,7 @@ def test_finished_clients_leave_status_0(cluster, label, tmp_path):
         opener.open(f"{endpoint['http']}/array/.zarray").read()
 
 
+@pytest.mark.low_load
 def test_timeout_is_logged_at_once_and_gives_69(cluster, label, tmp_path):
     options = {"expected_status": 69, "stderr": subprocess.PIPE}
     with serve_version(cluster, label, "--max-fetch", "100kB", **options) as (server, endpoint):

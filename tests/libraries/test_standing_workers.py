@@ -1,6 +1,8 @@
 """A standing worker's results go to another run, so no failed read may return to it."""
 
 import contextlib
+import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,6 +16,7 @@ from tests.support.cluster import PINCH_COMMAND
 from tests.support.gateways import OFFLINE_VARIABLES, start_isolated_cluster
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
+from tests.support.users import create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 CONTENT = create_random_bytes(1_000_000, 1)
@@ -62,11 +65,11 @@ def hide_data_chunk(cluster, version):
         path.write_bytes(content)
 
 
-def start_worker(cluster, label, url, directory, *options, code=WORKER_CODE):
+def start_worker(cluster, label, url, directory, *options, code=WORKER_CODE, prefix=()):
     """Return the run, once it has done one task."""
     options = ["--no-prefetch", "--stall-timeout", "0.1", *options]
     variables = OFFLINE_VARIABLES | {"PINCH_ON_FAILURE": "wait"}
-    worker = Analysis(cluster, label, code, directory, options, [url], variables=variables)
+    worker = Analysis(cluster, label, code, directory, options, [url], prefix, variables)
     print("array/.zarray", file=worker.process.stdin, flush=True)
     assert worker.process.stdout.readline() == f"{zlib.crc32(FILES['array/.zarray'])}\n"
     return worker
@@ -93,6 +96,30 @@ def test_failed_run_is_ended_before_the_read_returns(cluster, tmp_path, url):
     worker = start_worker(cluster, cluster.publish_files(FILES).label, url, tmp_path, "--max-fetch", "100kB")
     submit_stalled_task(worker, "pinch limit")
     with pytest.raises(subprocess.TimeoutExpired):  # The stall timeout does not apply.
+        worker.process.wait(1)
+    worker.get_children()[0].kill()
+    assert worker.finish(69, None).stdout == ""
+
+
+@pytest.mark.parametrize("url", INTERFACES)
+def test_worker_without_root_waits_and_is_ended(cluster, job_directory, on_node, url):
+    """Its processes are in a user namespace, and its agent and gateway are not."""
+    os.chmod(job_directory, 0o777)
+    config = shutil.copyfile(cluster.config_file, job_directory / "client.toml")
+    variables = [f"{name}={job_directory}" for name in ("TMPDIR", "PINCH_CACHE_DIR", "XDG_STATE_HOME")]
+    prefix = [
+        *on_node,
+        *create_user_prefix(True),
+        "env",
+        "-C",
+        job_directory,
+        f"PINCH_CONFIG={config}",
+        *variables,
+    ]
+    label = cluster.publish_files(FILES).label
+    worker = start_worker(cluster, label, url, job_directory, "--max-fetch", "100kB", prefix=prefix)
+    submit_stalled_task(worker, "pinch limit")
+    with pytest.raises(subprocess.TimeoutExpired):
         worker.process.wait(1)
     worker.get_children()[0].kill()
     assert worker.finish(69, None).stdout == ""
@@ -127,6 +154,7 @@ def test_worker_is_ended_at_its_first_http_timeout(cluster, tmp_path):
     assert outcome.stdout == "" and "has abandoned" in outcome.stderr
 
 
+@pytest.mark.low_load
 @pytest.mark.parametrize(("attempt_count", "expected_status"), [(100, 0), (2, 69), (1, 69)])
 def test_worker_is_ended_only_if_its_sdk_gives_up(cluster, tmp_path, attempt_count, expected_status):
     """Two threads read one object, and each of their attempts times out until the chunk is back."""
