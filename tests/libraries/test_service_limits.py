@@ -1,4 +1,4 @@
-"""Open bugs of notebooks, standing workers and scripts without a launcher."""
+"""Open bugs of notebooks, and of scripts without a launcher."""
 
 import json
 import subprocess
@@ -46,35 +46,6 @@ def test_zarr_reads_again_after_an_interrupted_read(cluster, tmp_path):
         os._exit(0)
     """
     assert run_script(cluster, code, tmp_path, cluster.publish_files(FILES).label).stdout == "1\n"
-
-
-@pytest.mark.pinned
-@pytest.mark.xfail(strict=True, reason="N25: the agent and its versions last as long as the nanny")
-def test_restarted_dask_worker_has_no_version(cluster, tmp_path):
-    code = """
-        import subprocess, sys, distributed, pinch
-
-        def open_version(label):
-            import pinch
-            return pinch.open(label).version
-
-        def resolve_name(name):
-            import pinch
-            return pinch.resolve(name)
-
-        with distributed.Client(n_workers=0, host="127.0.0.1", dashboard_address=None) as client:
-            options = [client.scheduler.address, "--no-dashboard", "--host", "127.0.0.1"]
-            with subprocess.Popen([sys.executable, "-m", "dask", "worker", *options]) as worker:
-                try:
-                    client.submit(open_version, f"{sys.argv[1]}@1").result()
-                    client.restart()
-                    print(client.submit(resolve_name, sys.argv[1]).result())
-                finally:
-                    worker.terminate()
-    """
-    name = cluster.publish_files({"value": b"1"}).dataset_name
-    cluster.publish_files({"value": b"2"}, name)
-    assert run_script(cluster, code, tmp_path, name).stdout == f"{name}@2\n"
 
 
 @pytest.mark.xfail(strict=True, reason="N26: the message goes to pytest's capture, which it never prints")

@@ -14,7 +14,7 @@ from pinch.worker.ipc.standing_workers import COMMAND_PATTERN
 from tests.libraries.launching import create_variables
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.gateways import OFFLINE_VARIABLES, start_isolated_cluster
-from tests.support.runs import Analysis
+from tests.support.runs import Analysis, run_script
 from tests.support.trees import create_random_bytes
 from tests.support.users import create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -244,3 +244,33 @@ def test_pickled_store_keeps_the_endpoint_of_s3(cluster, tmp_path, zarr_version)
         print(file=client.process.stdin, flush=True)
         assert client.process.stdout.readline() == f"{zlib.crc32(CONTENT)}\n"
         assert client.process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_run_of_a_nanny_lasts_until_all_of_its_workers_are_restarted(cluster, tmp_path):
+    code = """
+        import subprocess, sys, distributed
+
+        def read_value(label):
+            import os, pinch
+            return pinch.open(label).open("value").read().decode(), os.environ["PINCH_AGENT"]
+
+        with distributed.Client(n_workers=0, host="127.0.0.1", dashboard_address=None) as client:
+            options = [client.scheduler.address, "--no-dashboard", "--host", "127.0.0.1", "--nworkers", "2"]
+            with subprocess.Popen([sys.executable, "-m", "dask", "worker", *options]) as worker:
+                try:
+                    client.wait_for_workers(2)
+                    first, second = client.nthreads()
+                    results = [client.run(read_value, f"{sys.argv[1]}@1", workers=[first])[first]]
+                    results += client.run(read_value, f"{sys.argv[1]}@1", workers=[second]).values()
+                    client.restart_workers([first])
+                    results += client.run(read_value, f"{sys.argv[1]}@1").values()
+                    client.restart()
+                    results += client.run(read_value, f"{sys.argv[1]}@2").values()
+                    print(*(value for value, _ in results), len({address for _, address in results}))
+                finally:
+                    worker.terminate()
+    """
+    name = cluster.publish_files({"value": b"1"}).dataset_name
+    cluster.publish_files({"value": b"2"}, name)
+    result = run_script(cluster, code, tmp_path, name)
+    assert result.stdout == "1 1 1 1 2 2 1\n", result.stderr

@@ -18,7 +18,7 @@ from pinch.common.system.procfs import read_process_link
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address, list_workers, read_command
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.enclosing_run import SCRIPT_ADDRESS_PREFIX
-from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, Failure, ReportScript
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, Failure, KeepRun, ReportScript
 from pinch.worker.ipc.standing_workers import ON_FAILURE_VARIABLE
 
 MAIN_PID_VARIABLE = "PINCH_MAIN_PID"  # The main process of the script whose agent $PINCH_AGENT names.
@@ -30,6 +30,7 @@ INIT_PID = 1
 INTERRUPT_BURST_SECONDS = 2
 
 _exiting_threads: dict[int, int] = {}  # By process ID, since a fork copies it.
+_keeping_channels: list[Channel] = []
 
 
 def is_console() -> bool:
@@ -69,6 +70,14 @@ def is_started_by_script() -> bool:
     """Whether this process is part of a program that uses the agent of a script, and not of a service."""
     text = os.environ.get(MAIN_PID_VARIABLE, "")
     return text.isdigit() and int(text) != find_main_pid()
+
+
+def keep_run(address: str) -> None:
+    """Make that agent last until this process exits, even if the process that it watches exits earlier."""
+    channel = Channel(address)
+    channel.close_descriptors()
+    channel.call(KeepRun(), Done)
+    _keeping_channels.append(channel)
 
 
 def report_script(exit_status: int | None, error: PinchError | None = None) -> bool:
