@@ -143,7 +143,7 @@ def test_enclosing_version_is_read_only_under_the_option_with(cluster, label, ru
 def test_kill_of_an_inner_run_that_writes_to_its_own_mount_does_not_hang(cluster, label, tmp_path):
     other = cluster.publish_files({"value": b"other\n"}).label
     script = f"""cd {tmp_path}; mkfifo started
-        {PINCH} run {other} -- sh -c 'exec 3> $PINCH_DATA/log; echo > started; exec sleep infinity' &
+        {PINCH} run {other} -- sh -c 'exec 3> $PINCH_DATA/log; echo 1 >&3; echo > started; sleep 999' &
         cat started"""
     analysis, _ = start_shell(cluster, label, tmp_path, script, ["--background-timeout", "0"])
     try:
