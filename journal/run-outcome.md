@@ -25,6 +25,7 @@ and a save took a failed attempt's results (F548). Signals and killed processes 
 | **The lock file beside it stays until the run is recorded** | It survives a kill of all processes. It names the run, whose own commands may still publish its results |
 
 A signal during the upload no longer kills the launcher. The attempt's process sends the failure, and the cluster's transaction decides between that and the upload.
+After Ctrl-C there or in the wait for jobs, the launcher still dies by SIGINT if its parent is a shell, or a loop would go on with the next task. The report has 74.
 
 A killed background job now rejects the writes after any status, even with no file open: it may have been between two files. The writes can be adopted, whereas the earlier content was lost.
 

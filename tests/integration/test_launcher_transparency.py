@@ -14,7 +14,7 @@ import termios
 
 import pytest
 
-from tests.support.cluster import PINCH_COMMAND
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.jobs import PINCH, run_job
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -248,6 +248,23 @@ finally:
     status, output, _ = interrupt_script(cluster, command, wait_for_stall, is_from_terminal)
     assert (status, output) == ((-signal.SIGINT, b"") if is_from_terminal else (0, b"continued 69\n"))
     assert json.loads((tmp_path / "report").read_text())["exit_status"] == 69
+
+
+BLOCKED_UPLOAD = """import runpy, signal, sys, pinch.tools.studies.upload as module
+module.upload_results = lambda *_: (print("the upload waits", file=sys.stderr, flush=True), signal.pause())
+runpy.run_module("pinch", run_name="__main__")"""
+
+
+@pytest.mark.parametrize("script", ["true", "sleep 999 &"], ids=["upload", "wait for a job"])
+def test_terminal_interrupt_after_the_command_s_exit_ends_the_shell_script(cluster, label, tmp_path, script):
+    options = ["--study", create_dataset_name(), "--task", "a", "--report", str(tmp_path / "report")]
+    command = shlex.join([sys.executable, "-c", BLOCKED_UPLOAD, "run", label, *options, "sh", "-c", script])
+
+    def wait_for_notice(script):
+        assert any(b" waits" in line for line in script.stderr)
+
+    assert interrupt_script(cluster, command, wait_for_notice)[:2] == (-signal.SIGINT, b"")
+    assert json.loads((tmp_path / "report").read_text())["exit_status"] == 74
 
 
 def test_interrupt_of_another_command_ends_the_shell_script(cluster):

@@ -60,7 +60,8 @@ def enter_shared_user_namespace(registry_directory: str) -> None:
         is_member = False
         for name in os.listdir(lock):
             if name != get_member_name(pid := int(name.partition("-")[0])):
-                os.unlink(f"{directory}/{name}")
+                with contextlib.suppress(FileNotFoundError):  # The lock does not bind other machines.
+                    os.unlink(f"{directory}/{name}")
             elif not is_member:
                 with contextlib.suppress(OSError), open(f"/proc/{pid}/ns/user", "rb") as file:
                     join_namespace(file.fileno())
