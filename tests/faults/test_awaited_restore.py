@@ -172,6 +172,34 @@ def test_outdated_catalog_does_not_catch_up_with_the_epoch_of_the_nodes(
     assert cluster.publish_files(SECOND_FILES, "study").number > lost.number
 
 
+@pytest.mark.parametrize("restarts_nodes", [False, True])
+def test_rollback_within_one_epoch_reuses_no_version_number(create_cluster, tmp_path, restarts_nodes):
+    cluster = create_cluster(2)
+    cluster.publish_files(FIRST_FILES, "study")
+    cluster.kill_nodes("metadata-0")
+    old_disk = save_disk(cluster, "metadata-0", tmp_path / "old")
+    cluster.start_nodes()
+    epoch = cluster.get_status().epoch
+    cluster.publish_files(SECOND_FILES, "study")
+    assert cluster.get_status().epoch == epoch
+    path = cluster.get_data_directory("storage-0") / "checkpoint.bin"
+    wait_until(lambda: read_checked_file(path, Checkpoint).watermark == 2)
+    names = ["metadata-0", *cluster.storage_names * restarts_nodes]
+    cluster.kill_nodes(*names)
+    current_disk = save_disk(cluster, "metadata-0", tmp_path / "current")
+    replace_disk(cluster, "metadata-0", old_disk)
+    for name in names:
+        cluster.start_node(name)
+
+    wait_until(lambda: "outdated disks" in cluster.run_pinch("cluster", "status", check=False).stderr)
+    with pytest.raises(ConflictError, match="outdated disks"):
+        cluster.publish_files({"third": b"third"}, "study")
+    cluster.kill_nodes("metadata-0")
+    replace_disk(cluster, "metadata-0", current_disk)
+    cluster.start_nodes()
+    assert cluster.publish_files({"third": b"third"}, "study").number == 3
+
+
 def test_waiting_publish_does_not_hide_an_outdated_catalog(create_cluster, tmp_path):
     cluster = create_cluster(3, failure_timeout_seconds=600)
     cluster.publish_files(FIRST_FILES, "study")

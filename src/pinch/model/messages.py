@@ -130,6 +130,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     disk_space: DiskSpace = "low"
     disk_bytes: int = 0  # The size of the data directory's file system.
     capacity_bytes: int | None = None  # As the operator has stated it.
+    watermark: int = 0  # The highest that a probe has stated (server/metadata/restores.py).
     is_avoided: bool = False  # A publisher's report of the node has not expired.
     incarnation: str = ""  # It changes whenever the node may have lost a chunk.
     surveys: dict[int, Survey] = {}  # By group index. They describe the groups as they are in `epoch`.

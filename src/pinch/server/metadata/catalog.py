@@ -37,6 +37,7 @@ from pinch.server.metadata.restores import (
     NO_PLACEMENT_MESSAGE,
     check_collection_hold,
     check_deletion_hold,
+    compute_watermark,
     get_first_version_number,
 )
 from pinch.server.metadata.store.interface import (
@@ -230,6 +231,16 @@ class Catalog:
             raise UnavailableError("the metadata replica has not probed the storage nodes yet") from None
         if self.rollback_message:
             raise ConflictError(self.rollback_message)
+
+    def get_watermark(self) -> int:
+        """Return a lower bound of read_watermark."""
+        numbers = (snapshot.record.next_number for snapshot in self._snapshots.values())
+        return compute_watermark(self._placement[1].epoch, numbers) if self._placement[0] != ABSENT else 0
+
+    async def read_watermark(self) -> int:
+        placement, records = await self.read_placement(), await self._store.get_range("datasets/")
+        numbers = (decode_record(record, DatasetRecord).next_number for record in records)
+        return compute_watermark(placement.epoch, numbers)
 
     async def has_placement(self) -> bool:
         return self._placement[0] != ABSENT or (await self._load_placement())[0] != ABSENT
@@ -534,6 +545,8 @@ class Catalog:
         record = await self._store.get(PLACEMENT_KEY)
         if record is None:
             return ABSENT, Placement()
+        if self._placement[0] == ABSENT:
+            self._snapshots.clear()  # They may be of an interrupted restore.
         if record.revision != self._placement[0]:
             self._placement = (record.revision, decode_record(record, Placement))
         return self._placement

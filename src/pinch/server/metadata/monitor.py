@@ -120,6 +120,7 @@ class Monitor:
         self.latest_heartbeats = self._prober.latest_heartbeats
         self._detector = FailureDetector(self._timeout_seconds)
         self._epoch = 0
+        self._compared_names: set[str] = set()  # Their watermarks have shown no rollback before this start.
         self._next_settling_time = 0.0
 
     async def run(self) -> None:
@@ -127,7 +128,7 @@ class Monitor:
 
     async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
         """A node answers only once it has reached placement.epoch."""
-        return await self._prober.probe_nodes(placement)
+        return await self._prober.probe_nodes(placement, self._catalog.get_watermark())
 
     def is_answering(self, name: str) -> bool:
         """Return whether a publisher should wait for the node: it is live and answers, in time or late."""
@@ -155,7 +156,7 @@ class Monitor:
         return {name: decode_message(body, str) for name, body in results.items() if isinstance(body, bytes)}
 
     async def check_rollback(self, placement: Placement, heartbeats: dict[str, Heartbeat]) -> None:
-        """Raise ConflictError, and freeze the epoch, while a node has seen a later one than the catalog's.
+        """Raise ConflictError, and freeze the epoch, while a node has seen a later catalog than this one.
 
         Each change would narrow that gap, which is the only evidence of the rollback.
         """
@@ -163,8 +164,14 @@ class Monitor:
             placement = await self._fence.refresh_placement()
         names = {name for name, heartbeat in heartbeats.items() if heartbeat.epoch > placement.epoch}
         names |= self._prober.refusing_names & placement.member_indexes.keys()
+        if new_names := heartbeats.keys() - self._compared_names:
+            watermark = self._catalog.get_watermark()
+            if any(heartbeats[name].watermark > watermark for name in new_names):
+                watermark = await self._catalog.read_watermark()
+            names.update(name for name in new_names if heartbeats[name].watermark > watermark)
+            self._compared_names |= new_names - names
         self._catalog.rollback_message = (
-            f"{min(names)} has seen a later epoch than the metadata replicas have: {OUTDATED_DISKS_MESSAGE}"
+            f"{min(names)} has seen later changes than the metadata replicas have: {OUTDATED_DISKS_MESSAGE}"
             if names
             else ""
         )

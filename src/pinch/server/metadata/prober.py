@@ -38,14 +38,14 @@ class Prober:
         """Send a GET request, without a timeout. Its response follows those of all earlier probes."""
         return await self._client.send_request(member.address, "GET", target, self._token)
 
-    async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
+    async def probe_nodes(self, placement: Placement, watermark: int = 0) -> dict[str, Heartbeat]:
         """Return the heartbeats that arrive in time. A node answers once it has reached placement.epoch."""
         heartbeats: dict[str, Heartbeat] = {}
         probes = []
 
         async def probe_node(member: Member) -> None:
             is_refusing = False
-            target = f"/v1/heartbeat?epoch={placement.epoch}"
+            target = f"/v1/heartbeat?epoch={placement.epoch}&watermark={watermark}"
             try:
                 body = await self.send_request(member, target)
                 if (heartbeat := decode_message(body, Heartbeat)).name == member.name:

@@ -4,6 +4,7 @@ Each restore starts a *generation*, whose epochs and version numbers exceed thos
 """
 
 import time
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -15,6 +16,7 @@ from pinch.server.metadata.store.interface import KeyValueStore
 
 EPOCHS_PER_GENERATION = 10**9
 VERSIONS_PER_GENERATION = 10**6
+WATERMARKS_PER_GENERATION = 10**15
 COLLECTION_HOLD_KEY = "collection-hold"  # The record's value is the backup's date, as text.
 # Where a recovery from one replica's disk moves the placement. The catalog is then unusable until a restore.
 UNCONFIRMED_PLACEMENT_KEY = "unconfirmed-placement"
@@ -48,6 +50,11 @@ def decode_generation(placement_record: bytes) -> int:
 def get_first_version_number(epoch: int) -> int:
     """Return the lowest number that a version may get in `epoch`: 1, unless the catalog was restored."""
     return epoch // EPOCHS_PER_GENERATION * VERSIONS_PER_GENERATION + 1
+
+
+def compute_watermark(epoch: int, next_numbers: Iterable[int]) -> int:
+    """Return a number that each new version and each restore raises, and only a rollback lowers."""
+    return epoch // EPOCHS_PER_GENERATION * WATERMARKS_PER_GENERATION + sum(item - 1 for item in next_numbers)
 
 
 async def check_placement_confirmed(store: KeyValueStore) -> None:

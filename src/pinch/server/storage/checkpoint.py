@@ -1,7 +1,7 @@
 """The latest placement and the revocations that a node knows, saved in its data directory.
 
 The revocations apply after a restart without metadata replicas. The placement serves a restore, and
-its epoch reveals metadata that has been rolled back.
+its epoch and the watermark reveal metadata that has been rolled back.
 """
 
 import asyncio
@@ -28,6 +28,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     placement: Placement
     revocations: Revocations
     format_version: Literal[1] = 1
+    watermark: int = 0
 
 
 class CheckpointFile:
@@ -44,13 +45,14 @@ class CheckpointFile:
             pass
         except (OSError, FormatError) as error:
             logger.warning("the checkpoint will be replaced: %s", error)
+        self.watermark = self._saved.watermark  # As in Heartbeat.
         fence.min_epoch = self._saved.placement.epoch
         verifier.add_revocations(self._saved.revocations)
         self._saved = self.get_checkpoint()
 
     def get_checkpoint(self) -> Checkpoint:
         placement = max(self._saved.placement, self._fence.placement, key=lambda item: item.epoch)
-        return Checkpoint(placement, self._verifier.revocations)
+        return Checkpoint(placement, self._verifier.revocations, watermark=self.watermark)
 
     async def run(self) -> None:
         await repeat_forever(self.save_changes, SAVE_INTERVAL_SECONDS)
@@ -61,6 +63,7 @@ class CheckpointFile:
             if (
                 checkpoint.placement is not self._saved.placement
                 or checkpoint.revocations is not self._saved.revocations
+                or checkpoint.watermark != self._saved.watermark
             ):
                 await asyncio.to_thread(self._write_checkpoint, checkpoint)
                 self._saved = checkpoint

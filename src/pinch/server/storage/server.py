@@ -123,6 +123,10 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         async def get_heartbeat(request: web.Request) -> web.Response:
             get_claims(request).require_role("node")
             await fence.reach_epoch(get_integer_parameter(request, "epoch"))
+            if get_claims(request).role == "admin":
+                watermark = get_integer_parameter(request, "watermark", 0)
+                checkpoints.watermark = max(checkpoints.watermark, watermark)
+            verifier.check_lease()  # A node that serves no read must not count as a copy.
             if time.monotonic() < probation_end:
                 raise UnavailableError(f"{settings.name} has crashed repeatedly, and has not run for long")
             heartbeat = reconciler.create_heartbeat()
@@ -132,6 +136,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                     machine_id=machine_id,
                     device_number=device_number,
                     epoch=fence.placement.epoch,
+                    watermark=checkpoints.watermark,
                     is_avoided=time.monotonic() < avoided_until,
                 )
             )
