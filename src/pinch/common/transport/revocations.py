@@ -15,7 +15,9 @@ from pinch.common.transport.tokens import Claims, Revocations, TokenVerifier, ge
 
 MAX_REVOCATION_COUNT = 256  # Of each kind, in one request.
 HEDGE_DELAY_SECONDS = 5  # Every node polls, so early hedges would flood a slow replica with handshakes.
-OVERDUE_INTERVAL_RATIO = 1.2
+# Whatever the interval, these leave time for several rounds before the lease ends.
+MAX_OVERDUE_SECONDS = 2
+MAX_PEER_INTERVAL_SECONDS = 5
 RETRY_SECONDS = 0.25
 REPORT_PATH = "/v1/replica/revocation-reports"
 MAX_REVOCATIONS_BYTES = 16 << 20
@@ -132,11 +134,13 @@ class RevocationFollower:
 
     async def _follow_peers(self, interval_seconds: float) -> None:
         """Ask storage nodes whenever a poll of the replicas is overdue."""
+        overdue_seconds = interval_seconds + min(interval_seconds / 5, MAX_OVERDUE_SECONDS)
+        peer_interval_seconds = min(interval_seconds / 2, MAX_PEER_INTERVAL_SECONDS)
         while True:
             age_seconds = time.monotonic() - self._refreshed_at
-            if (delay_seconds := OVERDUE_INTERVAL_RATIO * interval_seconds - age_seconds) <= 0:
+            if (delay_seconds := overdue_seconds - age_seconds) <= 0:
                 await self._fetch_from_peers()
-                delay_seconds = interval_seconds / 2 if self._verifier.has_lease() else 4 * RETRY_SECONDS
+                delay_seconds = peer_interval_seconds if self._verifier.has_lease() else 4 * RETRY_SECONDS
             await asyncio.sleep(delay_seconds)
 
     async def _fetch_from_peers(self) -> None:
