@@ -14,6 +14,7 @@ from pinch.worker.ipc.standing_workers import COMMAND_PATTERN
 from tests.libraries.launching import create_variables
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.gateways import OFFLINE_VARIABLES, start_isolated_cluster
+from tests.support.object_store import create_client_environment, run_minio
 from tests.support.runs import Analysis, run_script
 from tests.support.trees import create_random_bytes
 from tests.support.users import create_user_prefix
@@ -244,6 +245,27 @@ def test_pickled_store_keeps_the_endpoint_of_s3(cluster, tmp_path, zarr_version)
         print(file=client.process.stdin, flush=True)
         assert client.process.stdout.readline() == f"{zlib.crc32(CONTENT)}\n"
         assert client.process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_other_store_does_not_take_the_bucket_for_an_absent_one(cluster, tmp_path):
+    """obstore's pickle has no endpoint, and Zarr takes any 404 for an absent chunk."""
+    code = """if True:
+        import pickle, sys, obstore.store, zarr
+
+        if sys.argv[1] == "read":
+            print(pickle.loads(bytes.fromhex(input()))[0])
+        else:
+            store = zarr.storage.ObjectStore(obstore.store.from_url(f"{sys.argv[1]}/array"), read_only=True)
+            print(pickle.dumps(zarr.open(store, mode="r")).hex())
+    """
+    label = cluster.publish_files(FILES).label
+    command = ["run", label, "--", sys.executable, "-c", code, "{s3}"]
+    pickled = cluster.run_pinch(*command, environment=cluster.environment | OFFLINE_VARIABLES).stdout
+    with run_minio(tmp_path) as (port, _):
+        variables = create_client_environment(port) | {"AWS_ALLOW_HTTP": "true"}
+        command = [sys.executable, "-c", code, "read"]
+        result = subprocess.run(command, env=variables, input=pickled, capture_output=True, text=True)
+    assert result.stdout == "" and "InvalidBucketName" in result.stderr, result.stdout + result.stderr
 
 
 def test_run_of_a_nanny_lasts_until_all_of_its_workers_are_restarted(cluster, tmp_path):

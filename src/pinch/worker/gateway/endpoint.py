@@ -72,6 +72,9 @@ class Endpoint(NamedTuple):
 
 
 def create_endpoint(origin: str, version: Version) -> Endpoint:
-    """With the digest, a client that ignores the endpoint is unlikely to find another bucket of that name."""
-    bucket = f"{version.dataset_name}-v{version.number}-{version.manifest_digest[:12]}"
+    """With the digest, a client that ignores the endpoint is unlikely to find another bucket of that name.
+
+    Capitals make it invalid, so another store can answer 400. Zarr takes its 404 for an absent chunk.
+    """
+    bucket = f"{version.dataset_name}-v{version.number}-{version.manifest_digest[:12]}-PINCH"
     return Endpoint(origin, os.urandom(16).hex(), version.label, bucket)

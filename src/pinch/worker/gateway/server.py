@@ -190,7 +190,9 @@ class Gateway:
         has_secret = is_http or self._is_secret(s3.find_access_key(authorization, query))
         self._check_client(exchange, has_secret, root)
         self._tracker.add_exchange(exchange)
-        if root != (expected_root := endpoint.label if is_http else endpoint.bucket):
+        expected_root = endpoint.label if is_http else endpoint.bucket
+        # A client may convert a bucket to lowercase, like a host name.
+        if root != expected_root and (is_http or root != expected_root.lower()):
             message = f"a client has asked the gateway for {root!r}, but it serves only {expected_root}"
             if root:
                 self._record_failure(UnavailableError(message))
