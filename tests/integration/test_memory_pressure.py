@@ -177,6 +177,7 @@ def test_default_budgets_of_concurrent_runs_share_the_memory(cluster, tmp_path):
         assert cgroup.get_oom_kill_count() == 0
 
 
+@pytest.mark.low_load
 @pytest.mark.parametrize(
     ("budget", "read_mib", "epoch_count", "has_process", "allocated_mib"),
     [
@@ -237,6 +238,16 @@ def test_allocation_fits_a_small_worker_without_the_agent_reacting(
             analysis.process.communicate(timeout=TIMEOUT_SECONDS)
             raise OomKillError(f"{kill_count} OOM kills")
         analysis.finish()
+
+
+@pytest.mark.low_load
+@pytest.mark.xfail(strict=True, raises=OomKillError, reason="N34: blocks take memory until their spill ends")
+def test_allocation_fits_a_small_worker_while_spills_are_due(cluster, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        "from pinch.worker.agent.disk_copier import DiskCopier; DiskCopier.write_slots = lambda *_: None"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    test_allocation_fits_a_small_worker_without_the_agent_reacting(cluster, tmp_path, None, 20, 1, True, 184)
 
 
 @pytest.mark.parametrize(

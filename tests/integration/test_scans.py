@@ -261,10 +261,7 @@ def test_pages_of_a_read_file_do_not_stay(cluster, tmp_path, variant):
     "statement, variables",
     [
         pytest.param(
-            "while os.read(descriptor, 1 << 20): pass",
-            {"PINCH_BUFFERED_MOUNT": "1"},
-            marks=mark_known_issue("N15: before Linux 6.9, all reads stay in the page cache"),
-            id="buffered",
+            "while os.read(descriptor, 1 << 20): pass", {"PINCH_BUFFERED_MOUNT": "1"}, id="buffered"
         ),
         pytest.param(
             "with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping: mapping[:: mmap.PAGESIZE]",

@@ -39,9 +39,7 @@ class PageFaults:
     def start_window(self, node_id: int, offset: int, thread_id: int) -> bool:
         """Handle a fault on the page at `offset`. Return whether an access with that page is recorded."""
         budget = self._readahead.budget
-        budget.record_fault(node_id, offset)
-        if budget.requested_bytes > self.pushes.granted_bytes:
-            self.pushes.request_grant()
+        self._request_memory(node_id, offset)
         for pushed in (batch := self.pushes.get_batch(thread_id)):
             if pushed.start <= offset < pushed.end and pushed.node_id == node_id:
                 if not self._readahead.queue:  # It has not overtaken the push, so the pages were dropped.
@@ -70,6 +68,17 @@ class PageFaults:
         if end - start > mmap.PAGESIZE:
             self._readahead.request_pages(node_id, start, end, thread_id)
         return start < end
+
+    def count_pages(self, node_id: int, offset: int, length: int, thread_id: int) -> None:
+        """Bound the pages of a buffered mount, whose readahead is the kernel's."""
+        self._request_memory(node_id, offset)
+        self._readahead.count_pages(node_id, offset, offset + length, thread_id)
+
+    def _request_memory(self, node_id: int, offset: int) -> None:
+        budget = self._readahead.budget
+        budget.record_fault(node_id, offset)
+        if budget.requested_bytes > self.pushes.granted_bytes:
+            self.pushes.request_grant()
 
     def _add_file(self, node_id: int) -> FaultWindows:
         if len(self._windows) >= MAX_MAPPED_FILE_COUNT:

@@ -72,6 +72,10 @@ class Readahead:
         self.queue.appendleft((node_id, start, end, os.POSIX_FADV_WILLNEED, thread_id))
         self.advise_next()
 
+    def count_pages(self, node_id: int, start: int, end: int, thread_id: int) -> None:
+        """Add pages that the kernel has requested by itself to the budget, or drop them if that is full."""
+        self.queue.append((node_id, start, end, os.POSIX_FADV_NORMAL, thread_id))
+
     def drop_pages(self, node_id: int, start: int, end: int) -> None:
         """The kernel keeps the pages that are dirty, or that a process has mapped. An `end` of 0 is EOF."""
         self.queue.append((node_id, start, end, os.POSIX_FADV_DONTNEED, 0))
@@ -125,10 +129,13 @@ class Readahead:
                 if thread_id and not self.budget.try_add_range(
                     node_id, file.descriptor, start, stop, thread_id
                 ):
-                    return True
+                    if advice == os.POSIX_FADV_WILLNEED:
+                        return True
+                    advice = os.POSIX_FADV_DONTNEED
                 if stop < end:
                     self.queue.appendleft((node_id, stop, end, advice, thread_id))
-                self._threads.run_watched(os.posix_fadvise, file.descriptor, start, stop - start, advice)
+                if advice != os.POSIX_FADV_NORMAL:
+                    self._threads.run_watched(os.posix_fadvise, file.descriptor, start, stop - start, advice)
         except (OSError, OperationError, PinchError):
             pass  # Each page is then requested when it is touched, and that request reports the error.
         finally:

@@ -96,7 +96,10 @@ class ReadOperation:
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         handle, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
         if not flags & FUSE_READ_LOCKOWNER:
-            return self._read_pages(node_id, handle, offset, size, thread_id)
+            pages = self._read_pages(node_id, handle, offset, size, thread_id)
+            if not self.handles_page_faults and node_id < FIRST_CREATED_NODE_ID:
+                self._faults.count_pages(node_id, offset, size, thread_id)
+            return pages
         if node_id in self._nodes:
             return self._read_range(node_id, offset, size, thread_id, self._reader.read, is_direct=True)
         file = self._get_file(node_id)
