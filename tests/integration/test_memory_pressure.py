@@ -244,7 +244,7 @@ def test_allocation_fits_a_small_worker_without_the_agent_reacting(
 @pytest.mark.xfail(strict=True, raises=OomKillError, reason="N34: blocks take memory until their spill ends")
 def test_allocation_fits_a_small_worker_while_spills_are_due(cluster, tmp_path, monkeypatch):
     (tmp_path / "sitecustomize.py").write_text(
-        "from pinch.worker.agent.disk_copier import DiskCopier; DiskCopier.write_slots = lambda *_: None"
+        "from pinch.policy.scheduler.cache import Cache; Cache._count_early_spills = lambda cache: 0"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     test_allocation_fits_a_small_worker_without_the_agent_reacting(cluster, tmp_path, None, 20, 1, True, 184)
