@@ -40,5 +40,6 @@ Publishing 1 GiB of HDF5 files on 4 cores, five times each and alternately at a 
 
 - Files that the run has not written. A save that deletes the target of an inherited reference is accepted.
 - Paths in other formats, such as the JSON of a SpikeInterface analyzer.
+- A file so damaged that HDF5 crashes or loops ends or blocks a save or a task, as it does any reader. Of 1,400 files with 1 to 3 random bytes of metadata, 4 crashed and 5 took over 3 s.
 - A file that the installed h5py cannot open, and the files after the first of a virtual dataset's numbered series.
 - In a publish, a chunk whose digest an earlier release has cached.

@@ -156,6 +156,14 @@ SCENARIOS = {
         expect_save("a", "new/a", "outside every PATH"),
         expect_save("a", "new/a", exclusion="stale"),
     ],
+    "symlink-to-a-file-that-is-changed-or-excluded": [
+        Run("a", "ln -s raw link; ln -s absent dangling; put 1 new; ln -s new own"),
+        expect_save("a", "link dangling own", "it is a symlink to", exclusion="new"),
+        Run("b", "put 1 raw"),
+        expect_save("b", "raw"),
+        expect_save("a", "link dangling own new", "it is a symlink to"),
+        expect_save("a", "dangling own new", exclusion="link"),
+    ],
     "directory-modes": create_rerun("chmod 700 array", "chmod 750 array; put 1 array/a", "array"),
     **{
         f"kill-while-{step.replace(' ', '-')}": [

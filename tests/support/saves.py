@@ -1,5 +1,6 @@
 """Runs and saves, and a model of `pinch save` that works on local directories."""
 
+import contextlib
 import fnmatch
 import os
 import shutil
@@ -12,6 +13,7 @@ from typing import NamedTuple
 from hypothesis import strategies
 
 from pinch.common.errors import NotFoundError
+from pinch.model.symlinks import resolve_path
 from tests.support.cluster import create_dataset_name
 from tests.support.exports import export_version
 from tests.support.trees import create_random_bytes, write_tree
@@ -107,6 +109,19 @@ class Task(NamedTuple):
     exit_status: int
 
 
+def resolve_content(tree, path):
+    """Return the bytes of the file that `path` leads to, the path of a directory, or None."""
+
+    def read_link(link_path):
+        mode, content = tree.get(link_path.decode(), DIRECTORY)
+        return content.encode() if stat.S_ISLNK(mode) else None
+
+    with contextlib.suppress(OSError, KeyError):
+        mode, content = tree[target := resolve_path(path.encode(), read_link).decode()]
+        return target if stat.S_ISDIR(mode) else content
+    return None
+
+
 def predict_save(origin, view, latest, step, paths, root_depth=0):
     """Return the next version's tree, or a part of the error. Exclusions apply below `root_depth` names."""
 
@@ -135,6 +150,11 @@ def predict_save(origin, view, latest, step, paths, root_depth=0):
         if origin.get(path) != latest.get(path) != view.get(path) and not step.replaces:
             return "conflict at"
     expected = {path: latest[path] for path in latest.keys() - select(latest).keys()} | result
+    for path in result:
+        if (content := resolve_content(view, path)) is not None and content != resolve_content(
+            expected, path
+        ):
+            return "it is a symlink to"
     for parent in {parent for path in expected for parent in list_parents(path)}:
         if not stat.S_ISDIR(expected.setdefault(parent, latest.get(parent) or view[parent])[0]):
             return "would be no directory"

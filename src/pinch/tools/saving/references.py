@@ -234,6 +234,10 @@ async def check_references(
 
 
 def _resolve_local_path(path: str | bytes) -> bytes:
+    """A lookup in a mount path, of any user, would fail the runs of that version."""
+    normalized_path = os.path.normpath(os.fsencode(path))
+    if (match := OWN_PATH_PATTERN.search(normalized_path)) and match["name"]:
+        return normalized_path
     return os.fsencode(resolve_path(os.fsdecode(path)))
 
 
