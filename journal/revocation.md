@@ -33,22 +33,24 @@ Every server that can answer with data does so only under a lease, which it rene
 |---|---|---|
 | A replica, for tokens | 2 s | A read of the store. Only the replicas' own tokens, which cannot be revoked, need none to form a quorum |
 | A replica, for capabilities | 8 s | The same. `revoke` sends the revocation to the other replicas, and waits 8 s for one that does not confirm |
-| A storage node | 60 s | A replica with a quorum, or a majority of itself and one node from each of up to 4 other partitions |
+| A storage node | 60 s | A replica with a quorum, or a majority of itself and one node from each of up to 4 other partitions. Or any replica, if fewer partitions are silent than a chunk has copies |
 | A cache node | 20 s | A replica with a quorum, or a storage node that has a lease |
 
-**Running jobs survive a metadata outage,** of any length, because storage nodes renew each other's leases and hold the manifest pages too. They also survive the loss of one
-machine meanwhile, if there are at least three. **A node, a machine or a failure domain that is cut off stops within a minute,** because it is no majority. With at most five partitions,
+**Running jobs survive a metadata outage,** of any length, because storage nodes renew each other's leases and hold the manifest pages too. They also survive the loss of
+machines, whenever a replica and a copy of every chunk are left. **Any other node, machine or failure domain that is cut off stops within a minute,** because it is no majority. With at most five partitions,
 that holds for every minority. With more, it holds for any two partitions, and three or more can by chance draw each other.
 
-A majority of the storage nodes that is cut off from all replicas receives the same messages as in an outage, so it must serve. `revoke` names those nodes, and exits with 69.
+A majority of the storage nodes that is cut off from all replicas receives the same messages as in an outage, so it must serve. So must one of two machines, or of three with three
+copies, if it has a replica: it cannot tell a partition from the loss of the others. `revoke` names those nodes, and exits with 69.
 
 | Option for storage nodes | Result |
 |---|---|
 | No lease | An isolated node served a revoked token forever |
 | Any peer renews it | Two nodes of an isolated machine would renew each other's forever |
+| Only a majority renews it | The loss of one of two machines failed every running job ([F680](bugs/bug-F680-loss-of-one-of-two-machines-fails-running-jobs.md)) |
 | A majority of all nodes | 1,000 nodes would each ask 500 others |
 
-The price is that two machines stop serving if one is lost during a metadata outage, which is two faults at once.
+The price is that the last of two storage machines stops serving if it reaches no replica at all.
 
 **Before a restore,** the catalog has no revocations. While it has no placement, each storage node sends its own to every replica, and a replica holds back users' requests until the first
 has arrived, or for 12 s, since a new cluster may have no storage node. It keeps them in memory only: the restore stores those of the placement's members.

@@ -142,6 +142,33 @@ def test_storage_nodes_serve_through_an_outage_only_as_a_majority(create_cluster
     wait_until(lambda: get_read_status(cluster, run, name) == 200, "a new lease")
 
 
+@pytest.mark.parametrize(
+    ("node_count", "copy_count", "expected_status"), [(2, 2, 200), (3, 3, 200), (3, 2, 503)]
+)
+def test_last_machine_serves_if_it_has_a_replica_and_every_chunk(
+    create_cluster, node_count, copy_count, expected_status
+):
+    cluster = create_cluster(node_count, embedded_metadata=False)
+    cluster.run_pinch("cluster", "set", "copies", copy_count, "--yes")
+    cluster.wait_until_healthy()
+    revoked_run, run = start_runs(cluster)
+    cluster.run_pinch("token", "revoke", "--user=ada")  # It also saves the placement.
+    cluster.kill_nodes("metadata-0", "metadata-1", *cluster.storage_names)
+    address = cluster.get_node("metadata-2").address
+    wait_until(lambda: send_request(cluster.config, address, "GET", "/v1/placement")[0] == 503, "the outage")
+    cluster.start_node("storage-0")
+    assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") == 401
+    if expected_status == 200:
+        wait_until(lambda: get_read_status(cluster, run, "storage-0") == 200, "a lease")
+    else:
+        assert (
+            b"too few others"
+            in send_request(
+                cluster.config, cluster.get_node("storage-0").address, "POST", "/v1/inventory", {}
+            )[1]
+        )
+
+
 @pytest.mark.parametrize("is_reachable", [True, False])
 def test_replica_outside_the_quorum_serves_no_revoked_token(create_cluster, is_reachable):
     cluster = create_cluster(2, embedded_metadata=False)

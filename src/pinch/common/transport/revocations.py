@@ -70,18 +70,19 @@ class RevocationFollower:
         verifier: TokenVerifier,
         sample_peer_addresses: Callable[[], list[str]] = list,
         lease_seconds: float = math.inf,
-        is_storage_node: bool = False,
+        get_copy_count: Callable[[], int] | None = None,
     ) -> None:
         """A replica's response renews the lease, and so does that of a storage node that has one.
 
-        Storage nodes would renew each other's forever, so they need a majority of the sample and themselves.
+        Only a storage node has get_copy_count. Storage nodes would renew each other's lease forever, so they
+        need a majority of the sample and themselves, or a copy of every chunk and a replica without a quorum.
         """
         verifier.lease_deadline = -math.inf
         self._metadata = metadata
         self._verifier = verifier
         self._sample_peer_addresses = sample_peer_addresses
         self._lease_seconds = lease_seconds
-        self._is_storage_node = is_storage_node
+        self._get_copy_count = get_copy_count
         self._digest = ""
         self._refreshed_at = -math.inf  # The monotonic time of the last request that renewed the lease.
 
@@ -103,16 +104,19 @@ class RevocationFollower:
         self._digest = update.digest
         if update.cluster_time is not None:
             self._verifier.clock.set_time(update.cluster_time)
-        if update.needs_report and self._is_storage_node:
-            await gather_all(
-                capture_error(self._send_report(address)) for address in self._metadata.addresses
-            )
+        if update.needs_report and self._get_copy_count:
+            await self._exchange_with_replicas()
 
-    async def _send_report(self, address: str) -> None:
-        path, revocations = REPORT_PATH, self._verifier.revocations
-        await self._metadata.http.send_request(
-            address, "POST", path, revocations, timeout_seconds=PEER_TIMEOUT_SECONDS
-        )
+    async def _exchange_with_replicas(self) -> bool:
+        """Return whether any has answered. That needs no quorum."""
+
+        async def send_report(address: str) -> None:
+            body = await self._metadata.http.send_request(
+                address, "POST", REPORT_PATH, self._verifier.revocations, timeout_seconds=PEER_TIMEOUT_SECONDS
+            )
+            self._verifier.add_revocations(decode_message(body, Revocations))
+
+        return None in await gather_all(capture_error(send_report(item)) for item in self._metadata.addresses)
 
     async def fetch_missed_revocations(self) -> None:
         """Call this before listening. It returns within a few seconds, even if no node answers."""
@@ -150,12 +154,19 @@ class RevocationFollower:
             )
             updates.append(update := decode_message(body, RevocationUpdate))
             self._verifier.add_revocations(update.revocations)
-            if 2 * (len(updates) + 1) > len(addresses) + 1 if self._is_storage_node else update.has_lease:
+            if 2 * (len(updates) + 1) > len(addresses) + 1 if self._get_copy_count else update.has_lease:
                 self._renew_lease(requested_at)
 
         updates: list[RevocationUpdate] = []
         requested_at, addresses = time.monotonic(), self._sample_peer_addresses()
         await gather_all(capture_error(fetch_update(address)) for address in addresses)
+        if (
+            self._refreshed_at < requested_at
+            and self._get_copy_count
+            and len(addresses) - len(updates) < self._get_copy_count()
+            and await self._exchange_with_replicas()
+        ):
+            self._renew_lease(requested_at)
 
     def _renew_lease(self, requested_at: float) -> None:
         self._refreshed_at = max(self._refreshed_at, requested_at)

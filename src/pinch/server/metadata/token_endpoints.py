@@ -191,7 +191,7 @@ class TokenEndpoints:
         for key, revoked_at in (await read_message(request, Revocations, MAX_REVOCATIONS_BYTES)).items():
             self._reported_revocations[key] = max(revoked_at, self._reported_revocations.get(key, 0))
         self._has_report.set()
-        return create_response()
+        return create_response(self._verifier.revocations)
 
     async def _get_revocations(self, request: web.Request) -> web.Response:
         needs_report = await self._needs_report()

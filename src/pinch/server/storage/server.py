@@ -105,9 +105,13 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                 item.address for item in sample_independent_nodes(members, settings.name, random.Random())
             ]
 
+        def get_copy_count() -> int:
+            placement = checkpoints.get_checkpoint().placement
+            return placement.copy_count if placement.groups else 0
+
         interval_seconds = settings.tuning.revocation_interval_seconds
         revocations = RevocationFollower(
-            metadata, verifier, sample_peer_addresses, interval_seconds + LEASE_MARGIN_SECONDS, True
+            metadata, verifier, sample_peer_addresses, interval_seconds + LEASE_MARGIN_SECONDS, get_copy_count
         )
         await revocations.fetch_missed_revocations()
 
