@@ -127,6 +127,11 @@ async def test_a_replica_that_stays_busy_refuses_the_run(monkeypatch):
         await Replicas(a=[BusyError("full", 0.01)]).call()
 
 
+async def test_admitted_task_waits_longer_for_a_busy_replica(monkeypatch):
+    monkeypatch.setattr(failover, "MAX_BUSY_SECONDS", 0)
+    assert await Replicas(a=[BusyError("full", 0.01)] * 3 + [b"reply"]).call(min_busy_seconds=60) == b"reply"
+
+
 async def test_a_replica_that_leaves_the_connection_in_its_backlog_refuses_the_run(monkeypatch):
     monkeypatch.setattr(admission, "ADMISSION_TIMEOUT_SECONDS", 0.1)
     with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -1,4 +1,4 @@
-"""Bounds the admissions in progress, so that a burst waits instead of slowing the runs already admitted."""
+"""Bounds the requests in progress, so that a burst waits instead of slowing the runs already admitted."""
 
 import asyncio
 import contextlib
@@ -51,11 +51,12 @@ class RetrySchedule:
 
 
 class AdmissionQueue:
-    def __init__(self) -> None:
-        self._slots = asyncio.Semaphore(MAX_ACTIVE_COUNT)
+    def __init__(self, slot_count: int = MAX_ACTIVE_COUNT, schedule: RetrySchedule | None = None) -> None:
+        self._slot_count = slot_count
+        self._slots = asyncio.Semaphore(slot_count)
         self._waiting_count = 0
         self._refused_run_ids: set[str] = set()
-        self._schedule = RetrySchedule(RETRIES_PER_SECOND, MAX_RETRY_AFTER_SECONDS)
+        self._schedule = schedule or RetrySchedule(RETRIES_PER_SECOND, MAX_RETRY_AFTER_SECONDS)
 
     @contextlib.asynccontextmanager
     async def hold_slot(self, run_id: str) -> AsyncIterator[None]:
@@ -72,7 +73,7 @@ class AdmissionQueue:
             self._refused_run_ids.add(run_id)
             raise web.HTTPTooManyRequests(
                 headers={"Retry-After": str(math.ceil(self._schedule.reserve_delay()))},
-                text=f"{MAX_ACTIVE_COUNT} admissions are in progress and {self._waiting_count} are waiting",
+                text=f"{self._slot_count} requests are in progress and {self._waiting_count} are waiting",
             ) from None
         finally:
             self._waiting_count -= 1

@@ -3,10 +3,12 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from itertools import compress
 from typing import Generic, TypeVar
 
 from pinch.common.errors import PinchError
+from pinch.server.metadata.store.interface import MAX_TRANSACTION_KEYS, KeyValueStore, Transaction
 
 UNPACED_BATCH_COUNT = 16  # An idle batcher starts this many batches without a delay.
 
@@ -60,3 +62,28 @@ class Batcher(Generic[Item, Result]):
                 return await self._process_batch(items)
             except PinchError as error:
                 return [error] * len(items)
+
+
+async def commit_serially(
+    store: KeyValueStore, batch: list[tuple[Transaction, Collection[str]]]
+) -> list[bool]:
+    """Commit transactions as if in turn, and return for each whether it is known to be applied.
+
+    One is skipped if an earlier one puts a key that it compares. Each has marker keys, which several may
+    share. Those are rewritten even if it fails.
+    """
+    selected: dict[int, Transaction] = {}
+    markers: set[str] = set()
+    put_keys: set[str] = set()
+    key_count = 0
+    for index, (transaction, marker_keys) in enumerate(batch):
+        has_capacity = key_count < MAX_TRANSACTION_KEYS // 2  # Long keys reach MAX_TRANSACTION_BYTES first.
+        if has_capacity and put_keys.isdisjoint(transaction.expected_revisions):
+            selected[index] = transaction
+            markers.update(marker_keys)
+            put_keys.update(transaction.puts, marker_keys)
+            key_count += sum(map(len, transaction)) + len(marker_keys)
+    marker_transactions = [Transaction(puts=dict.fromkeys(markers, b""))] if markers else []
+    results = await store.commit_batch([*selected.values(), *marker_transactions])
+    applied = set(compress(selected, results))
+    return [index in applied for index in range(len(batch))]

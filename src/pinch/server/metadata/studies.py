@@ -1,7 +1,8 @@
 """The tasks of studies, one record each. Tasks compare the dataset's record, but never rewrite it."""
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
+from functools import partial
 from typing import Literal
 
 import msgspec
@@ -22,6 +23,7 @@ from pinch.model.studies import (
     list_ancestor_names,
     validate_task_name,
 )
+from pinch.server.metadata.batching import Batcher, commit_serially
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, decode_record
 from pinch.server.metadata.deduplication import RequestGuard
 from pinch.server.metadata.restores import (
@@ -30,6 +32,7 @@ from pinch.server.metadata.restores import (
     get_first_version_number,
     read_deletion_hold,
 )
+from pinch.server.metadata.run_registry import BATCH_INTERVAL_SECONDS, MAX_BATCH_RUN_COUNT
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
 
 encode_record = msgspec.msgpack.encode
@@ -64,6 +67,21 @@ class StudyRegistry:
         self._store = store
         self._catalog = catalog
         self._get_time = get_time
+        self._transactions = Batcher(
+            partial(commit_serially, store), MAX_BATCH_RUN_COUNT, BATCH_INTERVAL_SECONDS
+        )
+
+    async def _commit_in_batch(
+        self,
+        guard: RequestGuard,
+        transaction: Transaction,
+        result: object = None,
+        markers: Collection[str] = (),
+    ) -> bool:
+        await self._catalog.check_rollback()
+        guard.check_client()
+        item = guard.add_outcome(transaction, result), markers
+        return await guard.check_result(await self._transactions.submit_item(item))
 
     async def load_study(self, name: str) -> DatasetSnapshot:
         if (dataset := await self._catalog.load_dataset(name)).revision == ABSENT:
@@ -97,7 +115,7 @@ class StudyRegistry:
             epoch, now = (await self._catalog.read_placement()).epoch, self._get_time()
             key, number, started_at = dataset.get_task_key(task_name), get_first_version_number(epoch), now
             puts: dict[str, bytes] = {}
-            earlier = None
+            earlier, markers = None, list[str]()
             if stored := await self._store.get(key):
                 earlier = decode_record(stored, TaskRecord)
                 if request.refusal and earlier.outcome is None:
@@ -106,7 +124,7 @@ class StudyRegistry:
                 started_at = max(math.nextafter(earlier.started_at, math.inf), now)
                 expected_revisions = {key: stored.revision}
             else:
-                expected_revisions, puts = await self._exclude_nesting(dataset, task_name)
+                expected_revisions, markers = await self._exclude_nesting(dataset, task_name)
             if lost_attempt:
                 if not _is_restorable(lost_attempt, attempt_id, earlier, dataset.record.study, epoch):
                     raise NotFoundError(f"no restore has lost this attempt of the task {task_name!r}")
@@ -114,6 +132,7 @@ class StudyRegistry:
                 expected_revisions[dataset.key] = dataset.revision
             if dataset.revision == ABSENT:
                 expected_revisions[dataset.key], puts[dataset.key] = ABSENT, encode_record(dataset.record)
+                puts, markers = puts | dict.fromkeys(markers, b""), []  # Another ID may win.
             outcome, result = request.refusal, earlier.result if earlier else None
             puts[key] = encode_record(
                 TaskRecord(
@@ -129,13 +148,13 @@ class StudyRegistry:
                 )
             )
             attempt = Attempt(number, user, self.timeout_seconds / RENEWALS_PER_TIMEOUT, started_at)
-            if await guard.commit(Transaction(expected_revisions, puts), attempt):
+            if await self._commit_in_batch(guard, Transaction(expected_revisions, puts), attempt, markers):
                 return attempt
 
     async def _exclude_nesting(
         self, dataset: DatasetSnapshot, task_name: str
-    ) -> tuple[dict[str, int], dict[str, bytes]]:
-        """Return the conditions and writes with which a new task is neither above nor below another.
+    ) -> tuple[dict[str, int], list[str]]:
+        """Return the conditions and markers with which a new task is neither above nor below another.
 
         It rewrites a marker for each lower depth and compares that of its own, so equal depths never compete.
         """
@@ -155,7 +174,7 @@ class StudyRegistry:
             )
         expected_revisions = dict.fromkeys([key, *ancestor_keys], ABSENT)
         expected_revisions[own_key] = marker.revision if marker else ABSENT
-        return expected_revisions, dict.fromkeys(lower_keys, b"")
+        return expected_revisions, lower_keys
 
     async def _load_attempt(
         self, dataset: DatasetSnapshot, task_name: str, attempt_id: str
@@ -177,7 +196,7 @@ class StudyRegistry:
     async def renew_attempt(self, name: str, task_name: str, attempt_id: str) -> None:
         record, key, revision = await self._load_attempt(await self.load_study(name), task_name, attempt_id)
         value = encode_record(replace(record, renewed_at=self._get_time()))
-        await self._store.commit({key: revision}, {key: value})
+        await self._transactions.submit_item((Transaction({key: revision}, {key: value}), ()))
 
     async def prepare_upload(self, name: str) -> tuple[DatasetSnapshot, Placement]:
         """Move to an epoch in which no earlier collection can delete. A later one is not excluded."""
@@ -215,7 +234,9 @@ class StudyRegistry:
                 batch = dataset.record.study.open_batch
                 result = TaskResult(commit.root, commit.size, commit.file_count, attempt_id, batch)
             record = replace(record, renewed_at=self._get_time(), outcome=end.outcome, result=result)
-            if await guard.commit(Transaction(expected_revisions, {key: encode_record(record)})):
+            if await self._commit_in_batch(
+                guard, Transaction(expected_revisions, {key: encode_record(record)})
+            ):
                 return
 
     async def seal_batch(self, name: str) -> Seal:

@@ -16,10 +16,16 @@ from pinch.model.studies import (
     AttemptRestoration,
     Study,
 )
+from pinch.server.metadata.admission_queue import AdmissionQueue, RetrySchedule
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.dataset_endpoints import MAX_COMMIT_BYTES, authorize_dataset
 from pinch.server.metadata.deduplication import RequestGuard, get_request_guard
 from pinch.server.metadata.studies import StudyRegistry
+
+# Recording a result copies its manifest to each replica, which no group commit shares.
+MAX_ACTIVE_RESULT_COUNT = 16
+RESULT_RETRIES_PER_SECOND = 25
+MAX_RESULT_RETRY_SECONDS = 45
 
 TaskNames = Annotated[list[str], msgspec.Meta(max_length=MAX_DISCARD_COUNT)]
 
@@ -36,6 +42,11 @@ class StudyEndpoints:
         self._catalog = catalog
         self._signer = signer
         self._create_replicator = create_replicator
+        # Separate, so that neither new tasks nor a slow storage node can make a running task lost.
+        self._start_queue, self._update_queue = AdmissionQueue(), AdmissionQueue()
+        self._result_queue = AdmissionQueue(
+            MAX_ACTIVE_RESULT_COUNT, RetrySchedule(RESULT_RETRIES_PER_SECOND, MAX_RESULT_RETRY_SECONDS)
+        )
 
     def get_routes(self) -> list[web.RouteDef]:
         attempt_path = f"/v1/studies/{NAME}/attempts/{{attempt_id:[0-9a-f]{{32}}}}"
@@ -63,22 +74,24 @@ class StudyEndpoints:
         name, user = authorize_dataset(request, "publish"), get_claims(request).subject
         message = await read_message(request, AttemptRequest)
         attempt_id, guard = request.match_info["attempt_id"], get_request_guard()
-        return create_response(await self._registry.begin_attempt(name, attempt_id, message, user, guard))
+        async with self._start_queue.hold_slot(attempt_id):
+            return create_response(await self._registry.begin_attempt(name, attempt_id, message, user, guard))
 
     async def _restore_attempt(self, request: web.Request) -> web.Response:
         name, user = authorize_dataset(request, "publish"), get_claims(request).subject
         message = await read_message(request, AttemptRestoration)
         attempt_id, guard = request.match_info["attempt_id"], get_request_guard()
-        return create_response(
-            await self._registry.begin_attempt(
+        async with self._update_queue.hold_slot(attempt_id):
+            attempt = await self._registry.begin_attempt(
                 name, attempt_id, message.request, user, guard, message.attempt
             )
-        )
+        return create_response(attempt)
 
     async def _renew_attempt(self, request: web.Request) -> web.Response:
         name = authorize_dataset(request, "publish")
         task_name = await read_message(request, str)
-        await self._registry.renew_attempt(name, task_name, request.match_info["attempt_id"])
+        async with self._update_queue.hold_slot(attempt_id := request.match_info["attempt_id"]):
+            await self._registry.renew_attempt(name, task_name, attempt_id)
         return create_response()
 
     async def _prepare_upload(self, request: web.Request) -> web.Response:
@@ -93,9 +106,9 @@ class StudyEndpoints:
         name = authorize_dataset(request, "publish")
         end, guard = await read_message(request, AttemptEnd, MAX_COMMIT_BYTES), get_request_guard()
         replicate_manifest = self._create_replicator(end.commit, guard) if end.commit else None
-        await self._registry.end_attempt(
-            name, request.match_info["attempt_id"], end, replicate_manifest, guard
-        )
+        queue = self._result_queue if end.commit else self._update_queue
+        async with queue.hold_slot(attempt_id := request.match_info["attempt_id"]):
+            await self._registry.end_attempt(name, attempt_id, end, replicate_manifest, guard)
         return create_response()
 
     async def _seal_batch(self, request: web.Request) -> web.Response:

@@ -27,7 +27,7 @@ from pinch.worker.agent.metadata_client import MetadataClient
 from pinch.worker.ipc.memory_access import mark_as_infrastructure
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 
-BEGIN_TIMEOUT_SECONDS = 60
+BEGIN_TIMEOUT_SECONDS = 60  # Unless the stall timeout is longer.
 EARLY_TIMEOUT_SECONDS = 2
 MAX_REGISTRATION_AGE_SECONDS = 86400  # A registration's capability expires.
 REQUEST_TIMEOUT_SECONDS = 10  # For a renewal or a failure report. Without them, the task becomes lost.
@@ -127,7 +127,9 @@ class AttemptProcess:
                 self._exit_process(None)
             refusal = message.outcome if isinstance(message, RunEnd) else None
             request = AttemptRequest(task.task_name, self._machine, refusal)
-            timeout_seconds = REQUEST_TIMEOUT_SECONDS if refusal else BEGIN_TIMEOUT_SECONDS
+            timeout_seconds = (
+                REQUEST_TIMEOUT_SECONDS if refusal else max(BEGIN_TIMEOUT_SECONDS, task.timeout_seconds)
+            )
             attempt = await client.call("PUT", task.attempt_path, token, request, Attempt, timeout_seconds)
             if refusal:
                 self._exit_process(None)
@@ -139,7 +141,8 @@ class AttemptProcess:
         return attempt
 
     def _open_client(self) -> contextlib.closing[MetadataClient]:
-        return contextlib.closing(MetadataClient(self._config.metadata_addresses, self._tls_context))
+        addresses = self._config.metadata_addresses
+        return contextlib.closing(MetadataClient(addresses, self._tls_context, self._task.timeout_seconds))
 
     def _record_failure(self, outcome: Outcome) -> bool:
         """Return False if the attempt has ended already, or is superseded."""
