@@ -14,6 +14,8 @@ from pinch.common.system.files import read_checked_file
 from pinch.model.trace import Segment
 from pinch.server.metadata.backup import Backup
 from pinch.server.node.runner import DATA_FORMAT_VERSION
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.backup import fetch_backup
 from pinch.tools.cluster.launcher import stop_cluster
 from pinch.tools.cluster.processes import load_local_cluster, save_local_cluster, start_process
 from pinch.worker.agent.identity import create_trace_query
@@ -130,6 +132,10 @@ def list_versions(cluster):
 
 def check_tasks(cluster):
     """Releases from 2fda4512 on leave a study. Its pending result survives a collection."""
+    wait_until(
+        lambda: len(call_cluster(fetch_backup, cluster.config).select_records("tasks/")) == 1,
+        "all but the pending task to be packed",
+    )
     tasks = json.loads(cluster.run_pinch("study", "status", "rates", "--json").stdout)["tasks"]
     expected_states = {"committed": "succeeded", "failed": "failed", "pending": "succeeded"}
     assert {task["name"]: task["state"] for task in tasks} == expected_states

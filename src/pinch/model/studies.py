@@ -24,6 +24,7 @@ class StudyState(msgspec.Struct, frozen=True, omit_defaults=True):
     committed_batch: int = 0
     committed_number: int = 0  # Of the version that the last commit has created.
     change_count: int = 0  # Each commit, discard and restore changes it.
+    is_packed: bool = False  # The tasks that had ended at the last commit are in packs.
 
 
 class Seal(msgspec.Struct, frozen=True):

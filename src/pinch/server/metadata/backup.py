@@ -5,6 +5,8 @@ from typing import Literal
 
 import msgspec
 
+from pinch.server.metadata.store.interface import Cursor
+
 
 class Backup(msgspec.Struct, frozen=True):
     """Every record, as of one revision. Manifest pages are chunks on storage nodes too, so it has none."""
@@ -26,3 +28,9 @@ class Backup(msgspec.Struct, frozen=True):
     def describe_content(self) -> str:
         dataset_count, version_count = (len(self.select_records(key)) for key in ("datasets/", "versions/"))
         return f"{dataset_count} dataset(s) and {version_count} version(s) as of {self.date}"
+
+
+class BackupPage(Backup, frozen=True):
+    """A response with a part of the records, whose `revision` is that of this part."""
+
+    next_cursor: Cursor | None = None

@@ -5,13 +5,27 @@ import time
 
 from aiohttp import web
 
-from pinch.common.transport.server import create_response, get_claims, read_message, require_role
+from pinch.common.errors import NotFoundError, UsageError
+from pinch.common.transport.server import (
+    create_response,
+    get_claims,
+    get_integer_parameter,
+    read_message,
+    require_role,
+)
 from pinch.common.transport.status import ConflictError
-from pinch.server.metadata.backup import Backup
+from pinch.server.metadata.backup import BackupPage
 from pinch.server.metadata.catalog import PLACEMENT_KEY, Catalog
 from pinch.server.metadata.deduplication import REQUEST_PREFIX, get_request_guard
 from pinch.server.metadata.restores import COLLECTION_HOLD_KEY, RESTORE_ID_KEY, UNCONFIRMED_PLACEMENT_KEY
-from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore, Transaction
+from pinch.server.metadata.store.interface import (
+    ABSENT,
+    MAX_TRANSACTION_BYTES,
+    CompactedRevisionError,
+    Cursor,
+    KeyValueStore,
+    Transaction,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +46,14 @@ class BackupEndpoints:
 
     async def _export_records(self, request: web.Request) -> web.Response:
         created_at = int(time.time())  # The records include every write that was acknowledged by then.
-        stored = await self._store.get_range("")
+        revision, limit = (get_integer_parameter(request, name, 0) for name in ("revision", "limit"))
+        try:
+            cursor = Cursor(bytes.fromhex(request.query.get("first_key", "")).decode(), revision, limit)
+            stored, next_cursor = await self._store.read_snapshot_page(cursor)
+        except ValueError as error:
+            raise UsageError(f"first_key is not UTF-8 text in hexadecimal: {error}") from None
+        except CompactedRevisionError:
+            raise NotFoundError(f"the store has compacted revision {revision}") from None
         if any(record.key == PLACEMENT_KEY for record in stored):
             await self._catalog.check_rollback()  # Outdated records would get the current date.
         records = {record.key: record.value for record in stored if not record.key.startswith(REQUEST_PREFIX)}
@@ -41,7 +62,9 @@ class BackupEndpoints:
             (record.revision - 1 for record in stored if record.key == UNCONFIRMED_PLACEMENT_KEY),
             max((record.revision for record in stored), default=0),
         )
-        return create_response(Backup(self._cluster_id, created_at, records, revision=revision))
+        return create_response(
+            BackupPage(self._cluster_id, created_at, records, revision=revision, next_cursor=next_cursor)
+        )
 
     async def _import_records(self, request: web.Request) -> web.Response:
         """A value of nil deletes its key. With `restore_id`, RESTORE_ID_KEY must have that value."""

@@ -262,6 +262,10 @@ class Catalog:
         await run_for_each(add_snapshot, records, SNAPSHOT_CONCURRENCY)
         return [snapshots[name] for name in records]
 
+    def list_cached_datasets(self) -> list[DatasetSnapshot]:
+        """Each is as of this replica's last read of it."""
+        return list(self._snapshots.values())
+
     async def load_dataset(self, name: str) -> DatasetSnapshot:
         """An unknown dataset has the revision ABSENT and a new ID."""
         await self.require_placement()
@@ -538,6 +542,7 @@ class Catalog:
         return messages.Collection(dataset.record.dataset_id, versions, placement, roots)
 
     async def load_tasks(self, dataset: DatasetSnapshot) -> dict[str, TaskRecord]:
+        """This omits the packed tasks, which have no pending result."""
         records = await self._store.get_range(prefix := dataset.get_task_key(""))
         return {record.key.removeprefix(prefix): decode_record(record, TaskRecord) for record in records}
 

@@ -57,6 +57,7 @@ from pinch.server.storage.reader import ChunkReader
 
 CLOCK_INTERVAL_SECONDS = 1
 MANIFEST_CHECK_INTERVAL_SECONDS = 2
+PACKING_INTERVAL_SECONDS = 2
 RUN_EXPIRY_INTERVAL_SECONDS = 3600
 STATE_POLL_SECONDS = 0.1
 STORE_DIRECTORY_NAME = "store"
@@ -210,6 +211,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
                         repeat_forever(
                             partial(manifests.verify_versions, catalog), MANIFEST_CHECK_INTERVAL_SECONDS
                         ),
+                        repeat_forever(studies.packs.pack_studies, PACKING_INTERVAL_SECONDS),
                         repeat_forever(registry.expire_runs, RUN_EXPIRY_INTERVAL_SECONDS),
                         repeat_forever(deduplicator.expire_outcomes, RUN_EXPIRY_INTERVAL_SECONDS),
                     ]

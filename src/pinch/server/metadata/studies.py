@@ -34,6 +34,7 @@ from pinch.server.metadata.restores import (
 )
 from pinch.server.metadata.run_registry import BATCH_INTERVAL_SECONDS, MAX_BATCH_RUN_COUNT
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
+from pinch.server.metadata.task_packs import NO_ROOT, PackSnapshot, TaskPacks
 
 encode_record = msgspec.msgpack.encode
 FORMAT_VERSION: Literal[1] = 1
@@ -64,6 +65,7 @@ class StudyRegistry:
     ) -> None:
         """An attempt that has not been renewed for timeout_seconds is shown as lost, but may still end."""
         self.timeout_seconds = timeout_seconds
+        self.packs = TaskPacks(store, catalog)
         self._store = store
         self._catalog = catalog
         self._get_time = get_time
@@ -88,11 +90,21 @@ class StudyRegistry:
             raise NotFoundError(f"the study {name!r} does not exist: no task of it has started")
         return dataset
 
-    async def list_tasks(self, dataset: DatasetSnapshot) -> list[Task]:
-        return [
-            Task(name, self._get_state(record), record, record.get_pending_result(dataset.record.study))
-            for name, record in (await self._catalog.load_tasks(dataset)).items()
-        ]
+    async def list_tasks(self, name: str) -> tuple[DatasetSnapshot, list[Task]]:
+        while True:
+            dataset = await self.load_study(name)
+            dataset_id, study = dataset.record.dataset_id, dataset.record.study
+            packed = await self.packs.load_snapshot(dataset_id)
+            records = {**packed.tasks, **await self._catalog.load_tasks(dataset)}
+            has_later_commit = any(
+                (result := record.get_pending_result(study)) and result.root == NO_ROOT
+                for record in records.values()
+            )
+            if not has_later_commit and packed.condition == await self.packs.read_condition(dataset_id):
+                return dataset, [
+                    Task(task_name, self._get_state(record), record, record.get_pending_result(study))
+                    for task_name, record in sorted(records.items())
+                ]
 
     def _get_state(self, record: TaskRecord) -> TaskState:
         if record.outcome:
@@ -115,16 +127,21 @@ class StudyRegistry:
             epoch, now = (await self._catalog.read_placement()).epoch, self._get_time()
             key, number, started_at = dataset.get_task_key(task_name), get_first_version_number(epoch), now
             puts: dict[str, bytes] = {}
-            earlier, markers = None, list[str]()
+            markers: list[str] = []
             if stored := await self._store.get(key):
-                earlier = decode_record(stored, TaskRecord)
+                earlier: TaskRecord | None = decode_record(stored, TaskRecord)
+                expected_revisions = {key: stored.revision}
+            else:
+                packed = await self.packs.load_snapshot(dataset.record.dataset_id)
+                expected_revisions = {key: ABSENT, **packed.condition}
+                if (earlier := packed.tasks.get(task_name)) is None:
+                    conditions, markers = await self._exclude_nesting(dataset, packed, task_name)
+                    expected_revisions |= conditions
+            if earlier:
                 if request.refusal and earlier.outcome is None:
                     raise UsageError(f"the task {task_name!r} of {name} has an unfinished attempt")
                 number = max(earlier.attempt_number + 1, number)
                 started_at = max(math.nextafter(earlier.started_at, math.inf), now)
-                expected_revisions = {key: stored.revision}
-            else:
-                expected_revisions, markers = await self._exclude_nesting(dataset, task_name)
             if lost_attempt:
                 if not _is_restorable(lost_attempt, attempt_id, earlier, dataset.record.study, epoch):
                     raise NotFoundError(f"no restore has lost this attempt of the task {task_name!r}")
@@ -152,7 +169,7 @@ class StudyRegistry:
                 return attempt
 
     async def _exclude_nesting(
-        self, dataset: DatasetSnapshot, task_name: str
+        self, dataset: DatasetSnapshot, packed: PackSnapshot, task_name: str
     ) -> tuple[dict[str, int], list[str]]:
         """Return the conditions and markers with which a new task is neither above nor below another.
 
@@ -166,11 +183,12 @@ class StudyRegistry:
         others = await self._store.get_range(f"{key}/") if marker else []
         ancestor_keys = list(map(dataset.get_task_key, ancestors))
         others += filter(None, [await self._store.get(item) for item in ancestor_keys])
-        if others:
+        other_names = [item.key.removeprefix(dataset.get_task_key("")) for item in others]
+        other_names += filter(None, [packed.descendants.get(task_name), *(packed.tasks.keys() & ancestors)])
+        if other_names:
             raise UsageError(
-                f"the directories of the tasks {task_name!r} and "
-                f"{others[0].key.removeprefix(dataset.get_task_key(''))!r} of {dataset.name} would nest: "
-                "choose another name, or discard that task"
+                f"the directories of the tasks {task_name!r} and {other_names[0]!r} of {dataset.name} "
+                "would nest: choose another name, or discard that task"
             )
         expected_revisions = dict.fromkeys([key, *ancestor_keys], ABSENT)
         expected_revisions[own_key] = marker.revision if marker else ABSENT
@@ -181,15 +199,19 @@ class StudyRegistry:
     ) -> tuple[TaskRecord, str, int]:
         """Return the record, its key and its revision, or raise NotFoundError unless the attempt runs."""
         stored = await self._store.get(dataset.get_task_key(validate_task_name(task_name)))
-        if stored is None:
+        record = (
+            decode_record(stored, TaskRecord)
+            if stored
+            else (await self.packs.load_snapshot(dataset.record.dataset_id)).tasks.get(task_name)
+        )
+        if record is None:
             raise NotFoundError(f"the task {task_name!r} of {dataset.name} has been discarded")
-        record = decode_record(stored, TaskRecord)
         if record.attempt_id != attempt_id:
             raise NotFoundError(
                 f"attempt {record.attempt_number} of the task {task_name!r} of {dataset.name}, on "
                 f"{record.machine}, has superseded this one"
             )
-        if record.outcome:
+        if record.outcome or stored is None:
             raise NotFoundError(f"this attempt of the task {task_name!r} of {dataset.name} has ended")
         return record, stored.key, stored.revision
 
@@ -262,5 +284,6 @@ class StudyRegistry:
             record = replace(dataset.record, study=replace(study, change_count=study.change_count + 1))
             keys = [dataset.get_task_key(validate_task_name(item)) for item in task_names]
             puts = {dataset.key: encode_record(record)}
-            if await guard.commit(Transaction({dataset.key: dataset.revision}, puts, keys)):
+            condition = await self.packs.unpack_tasks(dataset, task_names)
+            if await guard.commit(Transaction({dataset.key: dataset.revision, **condition}, puts, keys)):
                 return

@@ -62,8 +62,8 @@ class StudyEndpoints:
         ]
 
     async def _get_study(self, request: web.Request) -> web.Response:
-        dataset = await self._registry.load_study(authorize_dataset(request, "read"))
-        dataset_id, tasks = dataset.record.dataset_id, await self._registry.list_tasks(dataset)
+        dataset, tasks = await self._registry.list_tasks(authorize_dataset(request, "read"))
+        dataset_id = dataset.record.dataset_id
         capability = self._signer.create_capability("read", dataset_id, holder=get_claims(request))
         cluster_map = (await self._catalog.read_placement()).cluster_map
         return create_response(

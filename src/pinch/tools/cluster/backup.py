@@ -1,5 +1,6 @@
 """Backs up and restores the catalog. journal/backup-and-restore.md has the safety argument."""
 
+import contextlib
 import math
 import secrets
 import time
@@ -9,14 +10,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.errors import NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import run_for_each
 from pinch.common.transport.timeouts import scale_timeout
 from pinch.common.transport.tokens import Revocations
 from pinch.model.ownership import Member, Placement
-from pinch.server.metadata.backup import Backup
+from pinch.server.metadata.backup import Backup, BackupPage
 from pinch.server.metadata.catalog import PLACEMENT_KEY, DatasetRecord, VersionRecord
 from pinch.server.metadata.restores import (
     COLLECTION_HOLD_KEY,
@@ -29,7 +30,8 @@ from pinch.server.metadata.restores import (
     get_first_version_number,
     get_next_generation_epoch,
 )
-from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
+from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Cursor
+from pinch.server.metadata.task_packs import pack_backup_records
 from pinch.server.metadata.token_endpoints import (
     REVOCATION_PREFIX,
     REVOCATION_REVISION_KEY,
@@ -42,7 +44,9 @@ from pinch.tools.cluster.administration import fetch_revocations
 
 CHECKPOINT_CONCURRENCY = 64
 CHECKPOINT_TIMEOUT_SECONDS = 10
-EXPORT_TIMEOUT_SECONDS = 120
+EXPORT_TIMEOUT_SECONDS = 120  # For one page.
+EXPORT_HEDGE_DELAY_SECONDS = 10
+MAX_EXPORT_ATTEMPT_COUNT = 3
 MAX_BATCH_RECORD_COUNT = MAX_TRANSACTION_KEYS // 4  # The replica adds keys and conditions of its own.
 
 
@@ -54,13 +58,34 @@ class RestoreResult(NamedTuple):
 
 
 async def fetch_backup(metadata: MetadataClient) -> Backup:
-    body = await metadata.send_request(
-        "GET",
-        "/v1/records",
-        retry_seconds=EXPORT_TIMEOUT_SECONDS,
-        hedge_delay_seconds=EXPORT_TIMEOUT_SECONDS / 4,
-    )
-    return decode_message(body, Backup)
+    """Start again if the store compacts the snapshot, which it does every 5 minutes."""
+    for _ in range(MAX_EXPORT_ATTEMPT_COUNT - 1):
+        with contextlib.suppress(NotFoundError):
+            return await _fetch_snapshot(metadata)
+    return await _fetch_snapshot(metadata)
+
+
+async def _fetch_snapshot(metadata: MetadataClient) -> Backup:
+    pages: list[BackupPage] = []
+    cursor: Cursor | None = Cursor()
+    while cursor:
+        body = await metadata.send_request(
+            "GET",
+            "/v1/records",
+            query={
+                "first_key": cursor.first_key.encode().hex(),
+                "revision": cursor.revision,
+                "limit": cursor.limit,
+            },
+            retry_seconds=EXPORT_TIMEOUT_SECONDS,
+            hedge_delay_seconds=EXPORT_HEDGE_DELAY_SECONDS,
+        )
+        pages.append(decode_message(body, BackupPage))
+        cursor = pages[-1].next_cursor
+    records = {key: value for page in pages for key, value in page.records.items()}
+    recovered_pages = [page for page in pages if UNCONFIRMED_PLACEMENT_KEY in page.records]
+    revision = max(page.revision for page in recovered_pages or pages)
+    return Backup(pages[0].cluster_id, pages[0].created_at, records, revision=revision)
 
 
 async def restore_backup(
@@ -102,6 +127,7 @@ async def restore_backup(
     placement = msgspec.structs.replace(
         latest.placement, epoch=get_next_generation_epoch(latest.placement.epoch)
     )
+    backup = msgspec.structs.replace(backup, records=pack_backup_records(backup.records))
     datasets = {
         key: _fence_publishes(value, placement.epoch)
         for key, value in backup.select_records("datasets/").items()
