@@ -48,6 +48,8 @@ _INSTALL_ADVICE = (
 )
 # Inherited ETCD_* and proxy variables would reconfigure etcd.
 _ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+# etcd keeps its last 5,000 log entries in memory, which is a whole restore. The default doubles that.
+_ENVIRONMENT["GOGC"] = "30"
 
 logger = logging.getLogger(__name__)
 
