@@ -112,4 +112,3 @@ Without the pending roots in the collection, all three seeds of the model fail. 
 2. Audit pending results. The commit would then need no hashing, and a lost chunk would show before it.
 3. Skip the check before each write, and the confirmation after it while the epoch is unchanged: two round trips.
 4. Store the mount server's and the handles' paths exactly, in chunks, instead of widening them to 16 KiB.
-5. Batch the renewals, as the admissions are. 1,500 running tasks write about 55 records a second, which was not measured.

@@ -113,10 +113,10 @@ async def test_repeated_commits_and_a_discard_leave_no_records(store):  # noqa: 
         await registry._catalog.list_datasets()  # As a replica does every 2 s.
         await registry.packs.pack_studies()
         assert (len(await store.get_range("tasks/")), len(await store.get_range(PACK_PREFIX))) == (0, 3)
+    await registry._catalog.list_datasets()
     store.operation_count = 0
     await registry.packs.pack_studies()
-    await registry.packs.pack_studies()
-    assert store.operation_count <= 2  # Once, to read that the study is packed.
+    assert store.operation_count == 0
     await registry.discard_tasks("study", names, create_guard(store))
     assert await store.get_range("tasks/") == await store.get_range(PACK_PREFIX) == []
 

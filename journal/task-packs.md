@@ -1,0 +1,51 @@
+# The records of committed tasks
+
+## The problem
+
+Each task kept its record in etcd for good. A year of the brief's lab, 1.1 million records, took a replica to 2 GiB, and its backup and restart exceeded their timeouts.
+The size to hold is 5 million tasks in 20,000 datasets, within 1 GB.
+
+The records cannot just go. They have the attempt's number, machine and outcome for `study status` and `report`, the names that a new task may not nest with,
+and the attempt and file count with which [a version is compared](committed-results.md), also after the committed version is deleted.
+
+## Options
+
+Only the last was built.
+
+| Option | Result |
+|---|---|
+| Delete the records at the commit, and rely on the version's provenance | A deleted version would leave no task stale, and attempts would restart at 1 |
+| An archive in a chunk on the storage nodes | Constant space in etcd. But a task's start would depend on storage nodes, and the archive needs its own confirmation, audit and collection |
+| One record for each study | A transaction has at most 1 MiB, or about 20,000 tasks |
+| **Compressed packs of up to 256 tasks, stored by column** | 53 bytes a task instead of 330, and one key instead of 256. The space is still linear in the distinct tasks, but reruns add none |
+
+## The argument
+
+1. A task is in at most one pack, and its own record overrides that. So a rerun writes only its own record, and 1,500 reruns do not compete.
+2. Only a task that has ended and has no pending result is packed. Neither changes without a write of its own record, which the move compares and deletes in the pack's transaction. `gc` therefore reads no pack.
+3. Each move rewrites the study's marker. A start that finds no record compares the marker, which also validates a replica's cached packs. A listing reads the marker before and after.
+4. A discard first moves its tasks out of the packs, which changes nothing visible, and then deletes them in one transaction that compares the marker.
+5. A commit resets `is_packed`. The leader packs each such study within seconds. An earlier release's records lack that field, so the same loop migrates them. A restore packs the backup before it writes.
+
+## Scans
+
+etcd limits a page by its count of keys, and 8,192 packs would be 100 MB. So each page's count follows the previous page's size, and the packs' keys sort before all small records.
+A backup reads such pages at one revision, each from any replica and with its own timeout, and starts again if etcd compacts that revision. The embedded store has no revisions, and sends one page.
+
+## Measurements
+
+All nodes and the client on 4 CPUs of a busy machine, one run each. Memory is the peak of a replica with its etcd, including etcd's mapped file. The studies were restored from an extended backup, and have no versions.
+
+| Catalog | Restore | Backup | Peak | Full restart | Peak after it |
+|---|---|---|---|---|---|
+| 1.1 million tasks in 730 studies, from unpacked records | | 2 s | 252 MiB | succeeded | |
+| 5 million in 20,000, already packed, 268 MB | 56 s | 18 s | 1,179 MiB | 64 s | 659 MiB |
+| The same with `GOGC=30`, which is the fix | 57 s | 15 s | 937 MiB | succeeded | 588 MiB |
+
+The first peak was unexpected: etcd keeps its last 5,000 log entries in memory, which is the whole restore.
+
+## Not done
+
+- The results of a study that is never committed or discarded stay single records.
+- Each replica lists all datasets every 2 s, which takes about a tenth of a core at 20,000.
+- A join's steps and `pinch cluster up` still have fixed timeouts, of 300 s and 180 s. The backup's client holds all records in memory.
