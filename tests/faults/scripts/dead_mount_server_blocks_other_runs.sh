@@ -14,7 +14,7 @@ echo 7 > source/value; pinch publish source $dataset >/dev/null 2>&1 || exit 2
 pinch run $dataset -- sh -c 'touch started; while [ ! -e end ]; do sleep 0.1; done' 2>/dev/null & launcher_pid=$!
 wait_until '[ -e started ]'
 read -r _ server_pid _ < /proc/$launcher_pid/task/$launcher_pid/children
-ls -l /proc/$server_pid/fd | grep -q /dev/fuse || exit 2
+wait_until 'ls -l /proc/$server_pid/fd | grep -q /dev/fuse'  # The analysis can start before the server has it.
 [ $is_control = 1 ] || kill -KILL $server_pid
 timeout -s KILL 20 pinch run $dataset -- cat {data}/value
 status=$?; echo "second run: status $status, expected 0"
