@@ -19,6 +19,12 @@ def is_waiting_for_terminal(pid: int, group_id: int) -> bool:
     return is_stopped_member and int(fields[49]) not in (signal.SIGSTOP, signal.SIGTSTP)
 
 
+def is_stopping(pid: int) -> bool:
+    """On a busy machine, SIGSTOP can stay pending for long."""
+    masks = read_process_file(pid, "status").partition(b"ShdPnd:")[2].split()[:1]
+    return any(int(mask, 16) >> signal.SIGSTOP - 1 & 1 for mask in masks) or read_thread_state(pid) == b"T"
+
+
 class JobControl:
     """For the supervisor of a launcher that leads its process group. Call `check_job` periodically."""
 
@@ -31,7 +37,7 @@ class JobControl:
 
     def check_job(self) -> None:
         with contextlib.suppress(OSError):  # The command has exited, or the terminal has hung up.
-            is_launcher_stopped = read_thread_state(self._launcher_pid) == b"T"
+            is_launcher_stopped = is_stopping(self._launcher_pid)
             is_stopped = read_thread_state(self._analysis_pid) == b"T"
             was_stopped, self._was_stopped = self._was_stopped, False
             group_id = os.getpgid(self._analysis_pid)
@@ -40,7 +46,8 @@ class JobControl:
                     self._continue_launcher()
             elif self._has_stopped_launcher:  # The shell has continued it.
                 self._has_stopped_launcher = False
-                os.killpg(group_id, signal.SIGCONT)
+                if group_id != self._launcher_pid:  # For the job's own group, it could cancel a new Ctrl-Z.
+                    os.killpg(group_id, signal.SIGCONT)
             elif self._needs_terminal(group_id) and move_terminal(self._launcher_pid, group_id):
                 os.killpg(group_id, signal.SIGCONT)
             elif is_stopped and was_stopped:  # One check may fall between the signals to a group's members.
