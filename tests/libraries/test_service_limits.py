@@ -63,3 +63,25 @@ def test_failed_read_under_pytest_names_the_chunk(cluster, tmp_path):
         command, env=environment, cwd=tmp_path, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
     )
     assert result.returncode == 69 and "chunk 0 of large/0" in result.stdout + result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="F554: nothing wakes a process 1 that ignores SIGINT")
+def test_process_1_that_ignores_interrupts_is_ended(cluster, tmp_path):
+    code = """
+        import os, signal, sys
+
+        signal.signal(signal.SIGINT, signal.SIG_IGN)
+        if not os.fork():
+            import pinch
+            pinch.open(sys.argv[1], max_fetch="100kB", stall_timeout=0.1).open("large/0").read()
+        os.wait()
+    """
+    script, label = write_script(tmp_path, code), cluster.publish_files(FILES).label
+    command = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, script, label]
+    environment = cluster.environment | {"TMPDIR": str(tmp_path)}
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            next(line for line in process.stderr if "the run failed" in line)
+            assert process.wait(3)
+        finally:
+            process.kill()
