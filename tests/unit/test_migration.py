@@ -85,16 +85,20 @@ def test_groups_of_one_full_machine_migrate_to_a_second_machine():
     assert len(change_member(placement, 2).migrating_groups) == len(placement.groups)
 
 
-def test_drain_ends_although_the_nodes_can_hold_only_two_of_three_copies():
-    members = [create_member(index, f"d{min(index, 1)}") for index in range(3)]
+@pytest.mark.parametrize("machine_id", ["m1", "m2"])
+def test_drain_with_two_of_three_copies_ends_unless_it_removes_an_independent_one(machine_id):
+    members = [replace(create_member(index), machine_id=f"m{min(index, 1)}") for index in range(3)]
     placement = replace(add_nodes(Placement(), members), copy_count=3)
     placement = set_draining(placement, "storage-2", True)
+    placement = change_member(placement, 2, machine_id=machine_id)
     heartbeats = {
         member.name: Heartbeat(member.name, 256, owner_epochs, [], 0, 0, "")
         for index, member in enumerate(placement.members[:2])
         for owner_epochs in [dict(enumerate(group.owners[index] for group in placement.groups))]
     }
-    assert find_settled_groups(placement, heartbeats).keys() == placement.migrating_groups != set()
+    assert placement.migrating_groups
+    expected = placement.migrating_groups if machine_id == "m1" else set()
+    assert find_settled_groups(placement, heartbeats).keys() == expected
 
 
 def test_survey_settles_no_group_after_a_counted_holder_may_have_lost_chunks():

@@ -50,6 +50,18 @@ def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: 
     )
 
 
+def _count_required_owners(placement: Placement, group_index: int) -> int:
+    """If the nodes can hold only two of three copies, a drain ends unless it removes an independent copy."""
+    group = placement.groups[group_index]
+    owners = [placement.members[index] for index in group.owners]
+    machine_ids = {owner.machine_id for owner in owners} - {""}
+    has_only_drains = all(
+        source.is_draining and source.machine_id in machine_ids
+        for source in (placement.members[index] for index in group.sources)
+    )
+    return len(group.homes) if has_only_drains else placement.copy_count
+
+
 def find_settled_groups(placement: Placement, heartbeats: dict[str, Heartbeat]) -> dict[int, tuple[int, ...]]:
     """Return the groups whose migration has ended, each with the sources that a survey keeps."""
     incarnations = {placement.member_indexes[name]: item.incarnation for name, item in heartbeats.items()}
@@ -63,8 +75,7 @@ def find_settled_groups(placement: Placement, heartbeats: dict[str, Heartbeat]) 
     return surveyed_groups | {
         index: ()
         for index in placement.migrating_groups
-        if count_reconciled_owners(placement, index, heartbeats)
-        >= len(placement.groups[index].homes)  # Fewer than copy_count if the nodes cannot hold more.
+        if count_reconciled_owners(placement, index, heartbeats) >= _count_required_owners(placement, index)
     }
 
 
