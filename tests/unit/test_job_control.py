@@ -12,9 +12,9 @@ LAUNCHER_PID, COMMAND_PID = 11, 12
 @pytest.mark.parametrize("group_id", [LAUNCHER_PID, COMMAND_PID])
 def test_only_a_group_that_the_shell_does_not_know_is_continued(monkeypatch, group_id):
     """A late SIGCONT for the job's own group would cancel the user's next Ctrl-Z."""
-    states, statuses, sent = {LAUNCHER_PID: b"S", COMMAND_PID: b"T"}, {LAUNCHER_PID: b""}, []
+    states, statuses, sent = {LAUNCHER_PID: b"S", COMMAND_PID: b"T"}, {}, []
     monkeypatch.setattr(job_control, "read_thread_state", states.get)
-    monkeypatch.setattr(job_control, "read_process_file", lambda pid, name: statuses[pid])
+    monkeypatch.setattr(job_control, "read_process_file", lambda pid, name: statuses.get(pid, b""))
     monkeypatch.setattr(job_control.signal, "pthread_sigmask", lambda *_: None)
     monkeypatch.setattr(job_control.os, "getpgid", lambda pid: group_id)
     for name in ("kill", "killpg"):
@@ -25,6 +25,9 @@ def test_only_a_group_that_the_shell_does_not_know_is_continued(monkeypatch, gro
     statuses[LAUNCHER_PID] = b"ShdPnd: %x" % (1 << signal.SIGSTOP - 1)
     control.check_job()
     assert sent == [(LAUNCHER_PID, signal.SIGSTOP)]
-    statuses[LAUNCHER_PID] = b""  # The shell has continued the job.
+    states[COMMAND_PID], statuses[COMMAND_PID] = b"D", b"ShdPnd: %x" % (1 << signal.SIGTSTP - 1)
+    control.check_job()  # It has missed `fg` and a Ctrl-Z, which the command has not acted on yet.
+    assert sent == [(LAUNCHER_PID, signal.SIGSTOP)]
+    statuses.clear()  # The shell has continued the job.
     control.check_job()
     assert sent[1:] == [(COMMAND_PID, signal.SIGCONT)] * (group_id == COMMAND_PID)

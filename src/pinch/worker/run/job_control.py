@@ -6,6 +6,10 @@ import signal
 
 from pinch.common.system.procfs import iterate_descendants, read_process_file, read_thread_state
 
+STOP_SIGNAL_MASK = sum(
+    1 << number - 1 for number in (signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU)
+)
+
 
 def is_under_job_control() -> bool:
     terminal_device = read_process_file(os.getpid(), "stat").rpartition(b")")[2].split()[4]
@@ -20,9 +24,9 @@ def is_waiting_for_terminal(pid: int, group_id: int) -> bool:
 
 
 def is_stopping(pid: int) -> bool:
-    """On a busy machine, SIGSTOP can stay pending for long."""
+    """A signal can stay pending for long: on a busy machine, or while a shell waits in `vfork`."""
     masks = read_process_file(pid, "status").partition(b"ShdPnd:")[2].split()[:1]
-    return any(int(mask, 16) >> signal.SIGSTOP - 1 & 1 for mask in masks) or read_thread_state(pid) == b"T"
+    return any(int(mask, 16) & STOP_SIGNAL_MASK for mask in masks) or read_thread_state(pid) == b"T"
 
 
 class JobControl:
@@ -42,7 +46,7 @@ class JobControl:
             was_stopped, self._was_stopped = self._was_stopped, False
             group_id = os.getpgid(self._analysis_pid)
             if is_launcher_stopped:
-                if not is_stopped:
+                if not is_stopping(self._analysis_pid):  # Otherwise this may be a later stop, by Ctrl-Z.
                     self._continue_launcher()
             elif self._has_stopped_launcher:  # The shell has continued it.
                 self._has_stopped_launcher = False
