@@ -52,3 +52,12 @@ The runs of the mix whose median slowdown rose by more than 60%:
 | `cell_tuning.first` | 2.72, 3.01, 2.26 | 7.68, 4.78, 3.73 |
 | `cell_tuning.subject` | 2.35, 2.36, 2.66 | 3.52, 4.49, 4.14 |
 | `noise_levels.parameter` | 1.45, 1.41, 1.39 | 2.26, 2.31, 2.29 |
+
+## The fixes after 2fda4512
+
+`python -m benchmarks.main_job --short --seed 211`, over the emulated `wan`, on a quiet machine with 10 cores for each suite. Three passes alternated with 2fda4512. No run failed.
+
+| Total slowdown | 2fda4512 | 236aab04 |
+|---|---|---|
+| `day` | 1.52, 1.54, 1.55 | 1.59, 1.58, 1.57 |
+| `real` | 1.69, 1.79, 1.79 | 1.73, 1.86, 1.80 |

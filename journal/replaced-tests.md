@@ -100,4 +100,4 @@ A model that had written none of the changes compared the tests of both commits.
 | Fault tests with the shared cluster | Nodes with factor 5 | A shared cluster with factor 1 |
 | The publisher's bypass and the slow-node threshold | Scaled in all tests without faults | `test_concurrent_publishes_bypass_no_healthy_node` has the product's |
 | The follower of a live trace; h5dump's rerun | Lookahead off; a delay of 2 s | Both also run with the defaults, with bounds on prefetched reads or misses, and on bytes |
-| Lookahead's `run_loop` | A stopped clock, and any number of slices | 1 ms for each step of a search, and 100 slices. No bound on misses had to change |
+| Lookahead's `run_loop` | A stopped clock, and any number of slices | 0.5 ms for each step of a search, about the measured mean, and 100 slices. No bound on misses had to change. The analysis has one BLAS thread: with 8, the scan for a raw matrix failed at 1 ms a step, and with one at 2 ms |

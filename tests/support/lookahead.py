@@ -19,7 +19,7 @@ from pinch.worker.lookahead.files import FileFinder
 from pinch.worker.lookahead.processes import RunProcesses
 
 MISS_SECONDS = 0.02
-SEARCH_STEP_SECONDS = 0.001  # About twice the measured mean.
+SEARCH_STEP_SECONDS = 0.0005  # About the measured mean.
 MAX_SLICE_COUNT = 100  # After each read.
 GRID_SHAPE, CHUNK_SHAPE = (4096, 2048, 1024), (64, 64, 32)
 GRID = GridTarget(
@@ -115,8 +115,9 @@ def run_loop(source, file_sizes=None, locate_reads=lambda reads: [], list_file_c
     read_blocks, forecast_blocks, read_count, miss_count = set(), set(), 0, 0
     forecasts = {}
     command = [sys.executable, "-c", PROLOGUE + textwrap.dedent(source)]
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # Each thread has memory that a scan reads.
     with (
-        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment) as process,
         np.errstate(all="ignore"),
     ):
         for line in process.stdout:
