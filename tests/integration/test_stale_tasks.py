@@ -165,6 +165,18 @@ def test_container_with_the_variables_of_a_task_cannot_use_a_dataset(study):
         )
 
 
+@pytest.mark.xfail(strict=True, reason="F543: a container has no channel to the task's run")
+def test_ignored_refusal_of_a_container_fails_the_task(study):
+    command = f"unshare --net --pid --fork --mount-proc {PINCH} cat $PINCH_VERSION/same/small"
+    study.run_task("task", f"{command} || true", status=69)
+
+
+@pytest.mark.xfail(strict=True, reason="N27: the subtree of a URL is logged without resolving symlinks")
+def test_task_is_stale_if_its_url_is_a_symlink_to_a_changed_file(study, source):
+    study.run_task("task", "echo {url}/same-link > out")
+    assert study.list_tasks("--stale-on", publish_correction(study, source).label) == ["task"]
+
+
 def test_mixed_inputs_are_committed_only_without_a_stale_task(study, source):
     scripts = {"a": "cp $D/edited/small .", "b": "cp -p $D/same/small .", "c": "ls $D/grown > small"}
     for task, script in scripts.items():
