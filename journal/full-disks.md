@@ -116,7 +116,9 @@ equal and unequal disks, and the thresholds of 400 MiB and 5 TB:
 The simulation has no races, and the real listing and deleting are tested only by `tests/faults/test_full_disks.py`.
 
 What remains: a full home keeps the part of a group that it had copied, at most 4 groups for each node. And two full nodes that each hold chunks of the other's groups do not exchange them until one has space.
-A survey lists every file of its group on each holder, where an ordinary pass compares digests.
+A survey lists every file of its group on each holder, where an ordinary pass compares digests. It has no result if a chunk arrives between two of its listings, so continuous publishing may delay it; that was not measured.
+
+A model that had not written the change ran 25 minutes of random changes on real nodes at 84 to 97%, and two loads with 27 faults. No chunk lacked a copy, and no migration stalled. All of those disks had one size.
 
 ## Starting on a full disk
 

@@ -1,7 +1,9 @@
 """Keeps a storage node's groups complete. journal/repair.md has the safety argument."""
 
 import asyncio
+import contextlib
 import os
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -37,7 +39,7 @@ from pinch.server.storage.space import get_disk_space
 from pinch.server.storage.survey import SurveySchedule, is_group_unchanged, pull_planned_chunks
 
 GROUP_CONCURRENCY = 4
-RETRY_SECONDS = 0.5
+RETRY_SECONDS, MAX_RETRY_SECONDS = 0.5, 300
 
 
 def is_union_complete(is_intact: bool, inventories: list[Inventory], silent_holder_count: int) -> bool:
@@ -194,6 +196,7 @@ class Reconciler:
         while True:
             await queue.has_work.wait()
             queue.has_work.clear()
+            started_at = time.monotonic()
             queue.current_pass = task = asyncio.create_task(self._run_pass(queue))
             try:
                 await asyncio.wait([task])
@@ -202,7 +205,13 @@ class Reconciler:
             if not task.cancelled():
                 if isinstance(error := task.exception(), Exception):
                     queue.failures.record_outcome(error)
+                pass_seconds = time.monotonic() - started_at
                 await asyncio.sleep(RETRY_SECONDS)
+                if queue is self._handoffs and queue.error:  # A retry has the holders hash each kept chunk.
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(
+                            queue.has_work.wait(), min(4 * pass_seconds, MAX_RETRY_SECONDS)
+                        )
             # The other queue may finish a failed group, and only a further pass clears the error.
             if self._select_groups(queue) or queue.error or (queue is self._handoffs and self._has_surplus):
                 queue.has_work.set()
