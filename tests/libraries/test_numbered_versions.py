@@ -5,6 +5,7 @@ import pickle
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -220,6 +221,19 @@ def test_run_of_another_version_refuses_a_pickle_at_its_first_use(cluster, tmp_p
     for index in range(3):
         result = run_script(cluster, code, tmp_path, f"{name}@2", pickled, index)
         assert (result.returncode, result.stdout) == (2, "b'2'\n") and "has pinned" in result.stderr
+    code = """
+        import pickle, sys, fsspec, pinch, pytest
+
+        own_mapper = fsspec.get_mapper(f"pinch://{sys.argv[1]}")
+        assert own_mapper["value"] == b"2"
+        dataset, file, mapper = pickle.loads(bytes.fromhex(sys.argv[2]))
+        for read in (dataset.listdir, file.read, lambda: mapper["value"]):
+            pytest.raises(pinch.UsageError, read).match("has pinned")
+        # The run has failed, so its own version raises that failure, and no KeyError.
+        print(pytest.raises(pinch.PinchError, own_mapper.get, "value").match("has pinned"))
+    """
+    analysis = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], [f"{name}@2", pickled])
+    assert analysis.finish(69).stdout == "True\n"
 
 
 @pytest.mark.pinned
@@ -261,6 +275,49 @@ def test_standing_worker_gives_no_library_another_version(cluster, sources, tmp_
 
 
 @pytest.mark.pinned
+def test_worker_without_a_launcher_returns_nothing_of_another_version(cluster, sources, tmp_path):
+    """A refusal ends the worker's process, so each library has its own. That has read version 2 before."""
+    code = """
+        import pickle, sys, dask, distributed
+        from tests.libraries.version_readers import LIBRARIES
+
+        def read_object(library, data):
+            try:
+                with dask.config.set(scheduler="synchronous"):
+                    return int(LIBRARIES[library][1](pickle.loads(data)))
+            except Exception as error:
+                return repr(error)
+
+        if sys.argv[1] == "create":
+            url = f"pinch://{sys.argv[2]}"
+            pickles = {library: pickle.dumps(create(url)) for library, (create, _) in LIBRARIES.items()}
+            with open(sys.argv[2], "wb") as file:
+                pickle.dump(pickles, file)
+            sys.exit()
+        library, *paths = sys.argv[1:]
+        with distributed.Client(processes=False, dashboard_address=None) as client:
+            for path in paths:
+                with open(path, "rb") as file:
+                    future = client.submit(read_object, library, pickle.load(file)[library])
+                print(future.result(), flush=True)
+    """
+    from tests.libraries.version_readers import LIBRARIES
+
+    name = cluster.publish_directory(sources[0]).dataset_name
+    cluster.publish_directory(sources[1], name)
+    command, labels = [sys.executable, write_script(tmp_path, code)], [f"{name}@2", f"{name}@1"]
+    for label in labels:
+        run_command(cluster, [*command, "create", label], tmp_path)
+
+    def run_worker(library):
+        result = run_command(cluster, [*command, library, *labels], tmp_path, expected_status=2)
+        assert result.stdout == "2\n" and "has pinned" in result.stderr, library
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(run_worker, LIBRARIES))
+
+
+@pytest.mark.pinned
 @pytest.mark.parametrize("zarr_version", [2, 3])
 def test_zarr_takes_no_refusal_for_an_absent_chunk(cluster, sources, tmp_path, zarr_version):
     """The array is open already, so only its chunks' reads can be refused."""
@@ -289,6 +346,7 @@ def test_zarr_takes_no_refusal_for_an_absent_chunk(cluster, sources, tmp_path, z
     pickled = run_reader("create")
     assert run_reader("read", pickled) == "1"
     assert run_reader("refuse", pickled, reference=f"{name}@2", expected_status=69) == "2\nrefused"
+    assert run_reader("refuse", pickled, expected_status=2) == "2"  # Without a launcher, it never returns.
 
 
 def test_pickles_of_earlier_releases_read_their_version_or_are_refused(cluster, tmp_path):

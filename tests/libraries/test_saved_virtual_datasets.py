@@ -7,6 +7,10 @@ import sys
 import h5py
 import pytest
 
+from pinch.tools.publisher.hdf5_references import list_hdf5_references
+from pinch.tools.publisher.references import OWN_PATH_PATTERN
+from tests.support.cluster import create_dataset_name
+
 # The arguments are the virtual dataset's file, its source, and a source file to create first, if any.
 CREATE_DATASET = """
 import sys, h5py
@@ -114,3 +118,29 @@ def test_absolute_source_gives_fill_values_after_a_local_move_as_after_a_publish
         == "0\n"
     )
     assert cluster.read_files(label)["all.h5"] == (tmp_path / "moved/all.h5").read_bytes()
+
+
+@pytest.mark.parametrize("libver", ["earliest", "latest"])
+@pytest.mark.parametrize(
+    ("parent", "suffix"),
+    [
+        ("pinch-7", "/mount/data"),
+        *(("pinch-mounts-7", suffix) for suffix in ["", "-0123abcd", "-namespace/17/data"]),
+    ],
+)
+def test_source_is_found_under_each_default_path(cluster, tmp_path, libver, parent, suffix):
+    """The last three are the mount paths of earlier releases."""
+    paths = [f"/tmp/{parent}/a-v2-v10-0123456789ab{suffix}/sub-{index}/raw.h5" for index in range(3)]
+    layout = h5py.VirtualLayout((3, 3), "i8")
+    for index, path in enumerate(paths):
+        layout[index] = h5py.VirtualSource(path, "acquisition/signal", (3,))
+    (source := tmp_path / "source").mkdir()
+    with h5py.File(source / "all.h5", "w", libver=libver, userblock_size=512) as file:
+        file.create_virtual_dataset("x", layout)
+    with open(source / "all.h5", "rb") as file:
+        targets = [reference.target for reference in list_hdf5_references(file)]
+    sources = {OWN_PATH_PATTERN.search(target).group("name", "path") for target in targets}
+    assert sources == {(b"a-v2", b"sub-%d/raw.h5" % index) for index in range(3)}
+    result = cluster.run_pinch("publish", source, create_dataset_name(), check=False)
+    assert result.returncode == 2
+    assert any(f"all.h5: it has the HDF5 virtual source {path!r}" in result.stderr for path in paths)
