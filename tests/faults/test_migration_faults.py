@@ -12,34 +12,20 @@ from tests.support.trees import create_random_files
 from tests.support.waiting import wait_until
 
 FILES = create_random_files(120, 5000, 0)
-# A pull blocks if two other holders have one of its chunks, since it then only rebalances.
+# The reconciliation is the product's, but a copy that only rebalances never gets any bandwidth.
 STALLED_REBALANCING = """
-import asyncio, collections
-from pinch.server.storage import reconciler
+import asyncio, os, pathlib
+from pinch.server.storage.repair_traffic import CopyTraffic
 
-pull_missing_chunks = reconciler.pull_missing_chunks
+acquire_bytes = CopyTraffic.acquire_bytes
 
-async def pull_or_block(store, inventories, traffic):
-    counts = collections.Counter(
-        (dataset_id, reference)
-        for inventory in inventories.values()
-        for dataset_id, references in inventory.chunks.items()
-        for reference in references
-    )
-    if any(count > 1 and store.confirm_chunks(key, [item]) for (key, item), count in counts.items()):
+async def acquire_or_block(self, size):
+    if self._urgent_traffic:
+        pathlib.Path(__file__).with_name(f"stalled-{os.getpid()}").touch()
         await asyncio.Event().wait()
-    await pull_missing_chunks(store, inventories, traffic)
+    await acquire_bytes(self, size)
 
-reconciler.pull_missing_chunks = pull_or_block
-reconcile_group = reconciler.Reconciler._reconcile_group
-
-# While a holder restarts, only one other lists the chunks, and the pull would end the drain.
-async def reconcile_or_block(self, index, traffic):
-    if index in self._rebalancing_groups:
-        await asyncio.Event().wait()
-    await reconcile_group(self, index, traffic)
-
-reconciler.Reconciler._reconcile_group = reconcile_or_block
+CopyTraffic.acquire_bytes = acquire_or_block
 """
 
 
@@ -54,6 +40,7 @@ def cluster(create_cluster, tmp_path):
         cluster.start_node(name, cluster.prefix)
     cluster.wait_until_healthy()
     cluster.run_pinch("node", "drain", "storage-2")
+    wait_until(lambda: len(list(tmp_path.glob("stalled-*"))) == 2, "a stalled copy on both receiving nodes")
     return cluster
 
 
