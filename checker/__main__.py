@@ -16,7 +16,7 @@ from checker.history import History, load_events
 from checker.load import Load, LoadOptions
 from checker.metrics import record_metrics
 from checker.promises import find_violations
-from checker.scenario import run_scenario
+from checker.scenario import PHASES, run_scenario
 from checker.summary import summarize_events
 from checker.upgrade import run_upgrade
 
@@ -39,7 +39,7 @@ def build_parser() -> argparse.ArgumentParser:
     clients.add_argument("--budgets-mib", type=int, nargs="+", default=[4, 6, 16])
     clients.add_argument("--memory-cgroup", metavar="DIRECTORY", help="adds runs that have a disk tier")
     clients.add_argument("--clients", nargs="*", choices=CLIENTS, help="further clients")
-    clients.add_argument("--herd-size", type=int, default=12, help="six of these runs get a fault")
+    clients.add_argument("--herd-size", type=int, default=40, help="six of these runs get a fault")
     clients.add_argument("--herd-period", type=float, default=20, metavar="SECONDS")
     clients.add_argument("--seconds", type=float, default=300, help="the duration of the load")
     local = argparse.ArgumentParser(add_help=False, parents=[clients])
@@ -74,6 +74,9 @@ def build_parser() -> argparse.ArgumentParser:
         "--fault-kinds", nargs="+", default=[], metavar="KIND", help="inject only these of the enabled faults"
     )
     run.add_argument("--audited-nodes", type=int, help="stop only this many nodes in the audit")
+    run.add_argument(
+        "--phases", nargs="*", choices=PHASES, default=PHASES, help="only these follow the faults"
+    )
     upgrade = commands.add_parser(
         "upgrade", parents=[local], help="upgrade a cluster of an earlier protocol version"
     )
@@ -152,6 +155,7 @@ def main() -> int:
                     arguments.audited_nodes,
                     arguments.copies,
                     arguments.fault_kinds,
+                    arguments.phases,
                 )
         status = check_histories([load.history.path])
         if status == 0:
@@ -163,7 +167,7 @@ def main() -> int:
     elif arguments.command == "monitor":
         record_metrics(load.pinch, load.history, arguments.directory / "monitoring", arguments.seconds)
     else:
-        with load.run_clients():
+        with load.run_clients(is_single_pass=arguments.seconds == 0):
             time.sleep(arguments.seconds)
     return 0
 

@@ -2,10 +2,13 @@
 
 import contextlib
 import os
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
 import psutil
+
+from checker.run_mount import count_cached_bytes, count_mapped_bytes, find_mount_device, read_superblock_id
 
 
 def list_children(pid: int) -> list[int]:
@@ -40,6 +43,29 @@ class RunObserver:
         self._mount_devices: set[int] = set()
         self.disk_cache_paths: set[str] = set()
         self.memory_file_sizes: dict[str, int] = {}
+        self.private_superblock: tuple[str, int] | None = None  # The device, and its `read_superblock_id`.
+        self.peak_page_cache_bytes = 0  # Of `peak_allocated_bytes`.
+        self._sampled_mount_point: str | None = None
+        self._maps_files = False
+
+    def record_private_mount(self, mount_point: str) -> None:
+        """Other runs' namespaces may copy a mount that is not private, and so keep its superblock."""
+        if find_mount_device(os.getpid(), mount_point):
+            return
+        for pid in list(self.processes):
+            with contextlib.suppress(OSError):
+                if device := find_mount_device(pid, mount_point):
+                    superblock_id = read_superblock_id(device)
+                    if superblock_id and find_mount_device(pid, mount_point) == device:
+                        self.private_superblock = device, superblock_id
+                        return
+
+    def include_page_cache(self, mount_point: str, maps_files: bool) -> None:
+        """Add the cached pages of the open files below `mount_point` to each further sample.
+
+        With `maps_files`, only the unmapped pages of mapped files count: the others may have been mapped.
+        """
+        self._sampled_mount_point, self._maps_files = mount_point, maps_files
 
     def list_live_processes(self) -> list[psutil.Process]:
         live_processes = []
@@ -60,7 +86,29 @@ class RunObserver:
         Deleted output files are outside the budget. Their prefixes may become known only during the sample:
         the output directory, and then the mount point.
         """
-        allocated_bytes = {}
+        tier_bytes, cached_bytes = self._scan_descriptors(get_output_prefixes)
+        if tier_bytes > self.peak_allocated_bytes:
+            self.peak_allocated_bytes, self.peak_page_cache_bytes = tier_bytes, 0
+        if tier_bytes + cached_bytes.total() <= self.peak_allocated_bytes:
+            return
+        # A scan is not atomic: memory moves between a tier and the page cache, and pages become mapped.
+        # So only the bytes count that two scans have found, before and after the mappings were read.
+        pids = [process.pid for process in self.list_live_processes() if self._maps_files]
+        mapped_bytes = count_mapped_bytes(pids, self._sampled_mount_point)
+        later_tier_bytes, later_cached_bytes = self._scan_descriptors(get_output_prefixes)
+        unmapped_bytes = (cached_bytes & later_cached_bytes) - mapped_bytes
+        page_bytes = sum(
+            unmapped_bytes[path] for path in (mapped_bytes if self._maps_files else cached_bytes)
+        )
+        if (total_bytes := min(tier_bytes, later_tier_bytes) + page_bytes) > self.peak_allocated_bytes:
+            self.peak_allocated_bytes, self.peak_page_cache_bytes = total_bytes, page_bytes
+
+    def _scan_descriptors(
+        self, get_output_prefixes: Callable[[], tuple[str, ...]]
+    ) -> tuple[int, Counter[str]]:
+        """Return the bytes in the cache's tiers, and the cached bytes of the mount's open files by path."""
+        allocated_bytes, cached_bytes = {}, Counter()
+        mount_prefixes = (f"{self._sampled_mount_point}/",) if self._sampled_mount_point else ()
         for process in self.list_live_processes():
             with contextlib.suppress(OSError, psutil.Error):
                 for pid in list_children(process.pid):
@@ -69,6 +117,8 @@ class RunObserver:
                 for entry in os.scandir(f"/proc/{process.pid}/fd"):
                     with contextlib.suppress(OSError):
                         target = os.readlink(entry.path)
+                        if target.startswith(mount_prefixes) and target not in cached_bytes:
+                            cached_bytes[target] = count_cached_bytes(process.pid, int(entry.name), target)
                         is_on_disk = target.startswith(str(self.cache_directory))
                         if is_on_disk or target.endswith(" (deleted)"):
                             status = os.stat(entry.path)
@@ -86,12 +136,14 @@ class RunObserver:
             for (device, _), (target, size) in allocated_bytes.items()
             if not target.startswith(prefixes) and device not in self._mount_devices
         )
-        self.peak_allocated_bytes = max(self.peak_allocated_bytes, total_bytes)
+        return total_bytes, cached_bytes
 
     def list_leftovers(self, mount_point: str | None) -> list[str]:
         leftovers = [f"process {process.pid}" for process in self.list_live_processes()]
         if mount_point and f" {mount_point} " in Path("/proc/mounts").read_text():
             return [*leftovers, f"mount {mount_point}"]
+        if (superblock := self.private_superblock) and read_superblock_id(superblock[0]) == superblock[1]:
+            leftovers.append(f"private mount {mount_point}")
         for directory, _, names in os.walk(self.cache_directory):
             leftovers += [f"file {directory}/{name}" for name in names]
         return leftovers

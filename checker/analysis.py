@@ -31,9 +31,9 @@ PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes
 # These need a tree with channels and frames, and one much larger than the budget.
 FORKED_PATTERNS = ("forked", "scans", "remapped", "pool")
 COMPUTED_PATTERNS = ("array", "paths", "pool")
-MAPPED_PATTERNS = ("hinted", "slices", "remapped")
+MAPPED_PATTERNS = ("hinted", "slices", "remapped", "sparse")
 LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked", "pages")
-LARGE_PATTERNS += (*MAPPED_PATTERNS, "scans")
+LARGE_PATTERNS += (*MAPPED_PATTERNS, "scans", "files")
 EVENTS_PATH = "events.csv"
 SYS_CACHESTAT = 451
 MAX_READAHEAD_BYTES = 1 << 20
@@ -238,6 +238,12 @@ class Analysis:
             return [(path, offset, 50_000) for offset in range(size - 1000, 0, -50_000)[:300]]
         if pattern == "pages":
             return self.list_small_extents(generator.choice([path, EVENTS_PATH]), 12)
+        if pattern == "files":  # After the first scan, the mount reads the further files into the page cache.
+            paths = [f"channels/{index:02}.dat" for index in range(5)]
+            return [(path, o, 16_384) for path in paths for o in range(0, self.get_size(path), 16_384)]
+        if pattern == "sparse":  # Each long read enlarges the next readahead, of which one page is touched.
+            offsets = list(enumerate(range(0, size, 3 << 19)))
+            return [(path, o, 1 if index % 2 else 1 << 20) for path in recordings for index, o in offsets]
         if pattern == "slices":
             step, length = generator.randrange(300_000, 900_000), generator.choice([100, 18_720, 70_000])
             starts = range(0, 6 * length, length) if generator.random() < 0.5 else range(0, step, step // 5)
@@ -333,7 +339,7 @@ class Analysis:
         elif pattern == "records":
             self.call_guarded(lambda: self.read_extents(self.list_small_extents(EVENTS_PATH, 8), 0))
         elif pattern in LARGE_PATTERNS:
-            compute_seconds = 0 if pattern == "pages" else 0.003
+            compute_seconds = {"pages": 0, "files": 0.0005, "sparse": 0.02}.get(pattern, 0.003)
             self.call_guarded(lambda: self.read_extents(self.list_large_extents(pattern), compute_seconds))
         else:
             for subject in SUBJECTS * (3 if pattern == "passes" else 1):

@@ -34,13 +34,18 @@ def list_files(directory: Path) -> list[Path]:
 
 
 def damage_files(
-    directory: Path, kind: str, share: float, generator: random.Random, minimum_bytes: int = 1
+    directory: Path,
+    kind: str,
+    share: float,
+    generator: random.Random,
+    minimum_bytes: int = 1,
+    limit_bytes: int = MAXIMUM_FILE_BYTES,
 ) -> list[DamagedFile]:
-    """Apply `kind` to each regular file below `directory` with probability `share`."""
+    """Apply `kind`, with probability `share`, to each file with `minimum_bytes` <= size < `limit_bytes`."""
     damaged_files, content_by_size = [], {}
     for path in list_files(directory):
         with contextlib.suppress(FileNotFoundError):
-            if not path.is_file() or not minimum_bytes <= path.stat().st_size < MAXIMUM_FILE_BYTES:
+            if not path.is_file() or not minimum_bytes <= path.stat().st_size < limit_bytes:
                 continue
             if generator.random() >= share or not (original := path.read_bytes()):
                 continue

@@ -51,6 +51,7 @@ class FaultInjector:
         self.disk_faults, self.metadata_faults = disk_faults, metadata_faults
         self.cluster, self.load, self.maximum_seconds = cluster, load, maximum_seconds
         self.random = load.create_random("faults")
+        self._affected_names: set[str] = set()  # The nodes of the current fault.
 
     def draw_faults(self, selected_kinds: list[str]) -> Iterator[tuple[str, Node]]:
         """Yield shuffled rounds of all faults, with single-node faults once for each role."""
@@ -90,6 +91,7 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def keep_stopped(self, nodes: list[Node]) -> Iterator[None]:
+        self._affected_names.update(node.name for node in nodes)
         self.cluster.kill_nodes(nodes)
         yield
         self.cluster.start_nodes(nodes)
@@ -128,6 +130,9 @@ class FaultInjector:
         with self.keep_stopped([node] if is_stopped else []):
             damaged_files = damage_files(node.data_directory, kind, 0.5, generator, minimum_bytes)
         time.sleep(seconds)
+        if minimum_bytes > 1:  # Workers have had time to read a large file, so the small ones follow.
+            damaged_files += damage_files(node.data_directory, kind, 0.5, generator, 1, minimum_bytes)
+            time.sleep(seconds)
         self.wait_for_recovery(may_replace_disk=True)
         restore_files(damaged_files)
 
@@ -162,6 +167,7 @@ class FaultInjector:
             self.lose_nodes(list(zip(nodes, kinds, strict=True)), seconds, generator)
 
     def pause_nodes(self, nodes: list[Node], seconds: float) -> None:
+        self._affected_names.update(node.name for node in nodes)
         self.cluster.signal_nodes(nodes, signal.SIGSTOP)
         time.sleep(seconds)
         self.cluster.signal_nodes(nodes, signal.SIGCONT)
@@ -276,7 +282,7 @@ class FaultInjector:
         is_outage = kind in (*OUTAGE_KINDS, DAMAGED_OUTAGE_KIND)
         is_long = self.random.random() < 1 / 8 and not is_outage
         seconds = self.maximum_seconds if is_long else self.random.uniform(0, min(3, self.maximum_seconds))
-        start_time = time.time()
+        start_time, self._affected_names = time.time(), {node.name}
         try:
             self.apply_fault(kind, node, seconds, random.Random(self.random.random()))
             self.wait_for_recovery()
@@ -286,6 +292,7 @@ class FaultInjector:
                 fault=kind,
                 target="cluster" if is_outage else node.role,
                 node=node.name,
+                nodes=sorted(self._affected_names),
                 address=node.address,
                 is_outage=is_outage,
                 seconds=seconds,

@@ -181,7 +181,10 @@ class Load:
                 return
 
     @contextlib.contextmanager
-    def run_clients(self) -> Iterator[None]:
+    def run_clients(self, is_single_pass: bool = False) -> Iterator[None]:
+        """With `is_single_pass`, each further client has one iteration, however late its thread starts."""
+        if is_single_pass:
+            self._is_stopping.set()
         for dataset in self.datasets:
             self.publish_tree(dataset, "initial", self.first_generation)
         self.herd_version = self.publish_tree(self.herd_dataset, "initial", 0)

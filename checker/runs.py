@@ -11,7 +11,7 @@ from pathlib import Path
 
 from checker import analysis
 from checker.allocation import RunObserver
-from checker.analysis import GATEWAY_INTERFACES
+from checker.analysis import FORKED_PATTERNS, GATEWAY_INTERFACES
 from checker.commands import HANG_TIMEOUT_SECONDS, Pinch, signal_group, wait_until
 from checker.disks import mount_tmpfs
 from checker.firewall import worker_group_ids
@@ -63,6 +63,12 @@ def build_arguments(plan: RunPlan, python: Path, report_path: Path, is_shared: b
         *(python, "-P", analysis.__file__, plan.interface, plan.pattern, plan.seed),
         "swallow" if plan.swallows_errors else "raise",
     ]
+
+
+def has_budgeted_page_cache(plan: RunPlan) -> bool:
+    """Outside the budget are buffered reads, output files, and what one of a file's mappings has left."""
+    has_concurrent_mappings = plan.interface == "mmap" and plan.pattern in (*FORKED_PATTERNS, "threaded")
+    return not (plan.is_buffered or plan.pattern == "writes" or has_concurrent_mappings)
 
 
 def read_operations(log_path: Path) -> list[list]:
@@ -127,6 +133,10 @@ def execute_run(
     while launcher.poll() is None and time.time() < start_time + HANG_TIMEOUT_SECONDS:
         observer.sample_allocation(get_output_prefixes)
         start_record = start_record or next(iter(read_operations(log_path)), None)
+        if start_record and start_record[3] and not observer.private_superblock:
+            observer.record_private_mount(start_record[3])
+            if has_budgeted_page_cache(plan):
+                observer.include_page_cache(start_record[3], maps_files=plan.interface == "mmap")
         is_due = plan.fault and start_record and time.time() > start_record[4] + plan.fault_delay
         if is_due and (plan.pattern != "writes" or ["written"] in read_operations(log_path)):
             fault.inject(start_record[1])
@@ -160,6 +170,8 @@ def execute_run(
         stderr=stderr_path.read_text(errors="replace")[-6000:],
         report=json.loads(report_text) if report_text.rstrip().endswith("}") else None,
         peak_allocated_bytes=observer.peak_allocated_bytes,
+        peak_page_cache_bytes=observer.peak_page_cache_bytes,
+        has_private_mount=bool(observer.private_superblock),
         has_disk_tier=bool(observer.disk_cache_paths),
         oom_kill_count=oom_kill_count,
         leftovers=leftovers,

@@ -14,6 +14,8 @@ from checker.load import Load
 from checker.runs import RunPlan
 from checker.workflows import run_workflow
 
+PHASES = ("health", "audit", "restore", "data-loss")  # They follow the faults, in this order.
+
 
 def audit_without_each_node(injector: FaultInjector, node_count: int | None = None) -> None:
     load, nodes = injector.load, injector.cluster.nodes
@@ -96,6 +98,7 @@ def run_scenario(
     audited_node_count: int | None,
     copy_count: int,
     fault_kinds: list[str],
+    phases: list[str],
 ) -> None:
     injector = FaultInjector(cluster, load, maximum_fault_seconds, disk_faults, metadata_faults)
     try:
@@ -112,14 +115,17 @@ def run_scenario(
                 injector.inject_fault(kind, node)
                 if time.monotonic() > deadline:
                     break
-            for function in (check_machine_warning, lose_replicas):
+            for function in (check_machine_warning, lose_replicas) if "health" in phases else ():
                 run_workflow(load, load.create_random(function.__name__), function, cluster)
             injector.wait_for_recovery()
-        audit_without_each_node(injector, audited_node_count)
-        restore_metadata(injector)
-        for minimum_bytes in (LARGE_FILE_BYTES, 1):
-            read_lost_data(cluster, load, minimum_bytes)
-        republish_lost_data(load)
+        if "audit" in phases:
+            audit_without_each_node(injector, audited_node_count)
+        if "restore" in phases:
+            restore_metadata(injector)
+        if "data-loss" in phases:
+            for minimum_bytes in (LARGE_FILE_BYTES, 1):
+                read_lost_data(cluster, load, minimum_bytes)
+            republish_lost_data(load)
     except RecoveryError as error:
         load.history.append("recovery_failure", message=str(error))
     finally:

@@ -72,6 +72,8 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
                 faults[f"client {event['client']} {event['fault']}"] += 1
             coverage["operations"] += len(event["operations"])
             coverage["runs with sampled allocation"] += event["peak_allocated_bytes"] > 0
+            coverage["runs with sampled pages"] += event.get("peak_page_cache_bytes", 0) > 0
+            coverage["runs with a private mount"] += event.get("has_private_mount", False)
             coverage["runs with a disk tier"] += event["has_disk_tier"]
             coverage["runs with a failed predictor"] += "a predictor failed" in event["stderr"]
             for name, counts in report.get("predictors", {}).items():

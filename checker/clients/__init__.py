@@ -45,7 +45,10 @@ CLIENTS = {
     "appends": create_client(appends.append_concurrently, appends.import_url, appends.save_results),
     "studies": create_client(studies.run_study),
     "commands": create_client(
-        analyses.pin_nested_commands, analyses.swallow_nested_failure, analyses.pass_command_line
+        analyses.pin_nested_commands,
+        analyses.swallow_nested_failure,
+        analyses.kill_background_writer,
+        analyses.pass_command_line,
     ),
     "limits": create_client(
         analyses.retry_failed_run, analyses.read_tiny_files, analyses.repeat_large_command

@@ -23,6 +23,10 @@ cd $PINCH_DATA
 [ -e digest ] || $1 {RECORDING_PATH} | sha256sum > digest
 [ "$1" = cat ] || {{ echo written; kill -9 $$; }}
 """
+BACKGROUND_WRITER_SCRIPT = """
+(echo first; touch started; exec sleep 600) > $PINCH_DATA/partial &
+until [ -e started ]; do sleep 0.1; done
+"""
 TINY_FILE_COUNT, TINY_FILE_BYTES = 1000, 2000
 
 
@@ -37,11 +41,30 @@ def swallow_nested_failure(workflow: Workflow) -> None:
     workflow.write_files("", {"analysis.sh": inner.encode()})
     script = "pinch run $VERSION --no-mount -- sh analysis.sh"  # The inner run has its own mount and limits.
     workflow.run_failing_step("nested run", script, "69\n")
+    # With another dataset, the inner run has its own mount and limits below an enclosing mount too.
+    workflow.write_files("", {"source/gain": b"1\n"})
+    workflow.run_step("publish", "pinch publish source $DATASET-outer --processes 1")
+    script = "pinch run $DATASET-outer -- sh -c 'cat $PINCH_DATA/gain; sh analysis.sh'"
+    workflow.run_failing_step("nested run under a mount", script, "1\n69\n")
+    # With the same version, it reads the enclosing run's mount, whose limits apply.
+    inner = f"pinch run $VERSION -- cksum {{data}}/{RECORDING_PATH} >&2; echo $?"
+    workflow.write_files("", {"shared.sh": inner.encode()})
+    script = f"pinch run $VERSION {FAILING_LIMITS} -- sh shared.sh"
+    workflow.run_failing_step("nested run on the same mount", script, "69\n")
     analysis = f"mkdir result; cat {{data}}/{RECORDING_PATH} > result/copy; pinch publish result $DATASET"
     workflow.run_failing_step(
         "publish in a failed run", f"pinch run $VERSION {FAILING_LIMITS} -- sh -c '{analysis}'", ""
     )
     workflow.run_step("version of a failed run", "pinch versions $DATASET", "", [2])
+
+
+def kill_background_writer(workflow: Workflow) -> None:
+    workflow.write_files("", {"analysis.sh": BACKGROUND_WRITER_SCRIPT.encode()})
+    command = "pinch run $VERSION --output-directory results"
+    script = f"{command} --background-timeout 0.5 -- sh analysis.sh"
+    workflow.run_step("killed writer", script, "", [74], stderr_parts=["sleep"])
+    workflow.run_step("rejected writes", f"{command} -- sh -c 'test ! -e $PINCH_DATA/partial'")
+    workflow.run_step("preserved writes", "cat $(find results/.pinch-overlay -name partial)", "first\n")
 
 
 def pass_command_line(workflow: Workflow) -> None:

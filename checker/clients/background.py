@@ -1,4 +1,4 @@
-"""A run's command leaves a reader of its mount running. The run waits for it, and leaves nothing."""
+"""A run's command leaves a reader of its mount running. The run awaits or kills it, and leaves nothing."""
 
 import random
 import shlex
@@ -12,6 +12,7 @@ SHELL_SCRIPTS = {
     "failed_analysis": "{reader} & until grep -qs identity $CHECKER_LOG; do sleep 0.1; done; exit 3",
     "max_fetch": "setsid sleep 600 & {reader}; true",
     "launcher": "setsid sleep 600 & {reader} & sleep 600",
+    "timeout": "({reader}; sleep 600) & until grep -qs identity $CHECKER_LOG; do sleep 0.1; done",
 }
 
 
@@ -24,7 +25,8 @@ def run_background_reader(load: Load, generator: random.Random) -> None:
     session.start_owner(
         *(load.pinch.executable, "run", load.herd_version, "--cache-budget", BUDGET_BYTES),
         *(limits if session.fault == "max_fetch" else ("--max-fetch", "100%")),
-        *("--background-timeout", "inf", "--mount-path", session.mount_path, "--", "sh", "-c"),
+        *("--background-timeout", 0.5 if session.fault == "timeout" else "inf"),
+        *("--mount-path", session.mount_path, "--", "sh", "-c"),
         SHELL_SCRIPTS[session.fault].format(reader=reader),
     )
     if session.fault != "launcher":

@@ -9,6 +9,7 @@ from checker.load import Load
 from checker.runs import RunPlan
 
 SHARING_MODES = ("all", "caches", "peers")
+CACHE_HERD_SIZE = 36
 MEMBER_FAULTS = ("launcher", "child", "pause", "pause", "memory_cache", "memory_cache")
 
 
@@ -21,7 +22,9 @@ def run_herd(load: Load, generator: random.Random) -> None:
     # A report does not tell the cache tier's bytes from those of hot chunks, which "peers" excludes.
     plan = replace(plan, allows_cache_tier=plan.sharing != "peers" or period_index % 2 == 1)
     # Nodes start to cache a chunk only after about 16 runs have read it.
-    run_count = load.options.herd_size * (3 if plan.sharing == "caches" else 1)
+    run_count = load.options.herd_size
+    if plan.sharing == "caches":
+        run_count = max(run_count, min(3 * run_count, CACHE_HERD_SIZE))
     faults = [*MEMBER_FAULTS, *[None] * run_count][:run_count]
     plans = [
         replace(

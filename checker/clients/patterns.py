@@ -7,7 +7,7 @@ from checker.load import Load
 from checker.runs import RunPlan
 
 MIB = 1 << 20
-FIXED_INTERFACES = dict.fromkeys(MAPPED_PATTERNS, "mmap") | {"scans": "mount"}
+FIXED_INTERFACES = dict.fromkeys(MAPPED_PATTERNS, "mmap") | dict.fromkeys(("scans", "files"), "mount")
 
 
 def run_patterns(load: Load, generator: random.Random) -> None:

@@ -5,6 +5,8 @@ from checker.promises.queries import (
     Violations,
     get_pinned_version,
     is_unconfirmed_revocation,
+    list_fault_nodes,
+    list_unconfirmed_nodes,
     overlaps_outage,
     select_operations,
     select_outages,
@@ -68,8 +70,12 @@ def check_availability(events: list[Event]) -> Violations:
         elif kind == "run" and event["status"] != 0 and event["phase"] == "load" and not may_fail(event):
             yield event, f"the run failed with status {event['status']}: {event['stderr'][-600:]}"
         elif kind == "revocation" and is_unconfirmed_revocation(event):
-            if not overlaps_outage(event, select_events(events, "fault")):
-                yield event, f"the revocation is unconfirmed without a fault: {event['stderr'][-600:]}"
+            for name in list_unconfirmed_nodes(event):
+                faults = [
+                    fault for fault in select_events(events, "fault") if name in list_fault_nodes(fault)
+                ]
+                if not overlaps_outage(event, faults + outages):
+                    yield event, f"{name} had no fault, but has not confirmed: {event['stderr'][-600:]}"
         elif kind in ("publish", "listing", "token_creation", "revocation") and event["status"] != 0:
             if not event["was_killed"] and not overlaps_outage(event, outages):
                 yield event, f"the {kind} failed with status {event['status']}: {event['stderr'][-600:]}"

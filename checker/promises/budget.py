@@ -8,6 +8,7 @@ from checker.promises.queries import Violations, get_pinned_version, select_oper
 
 BLOCK_BYTES = 64 << 10
 MAX_PREFETCH_OVERSHOOT_BYTES = 30 << 20
+READAHEAD_LIMIT_FACTOR = 1.25  # --max-fetch excludes the pages that may be untouched (docs/mount.md).
 
 
 def check_budget(events: list[Event]) -> Violations:
@@ -18,7 +19,8 @@ def check_budget(events: list[Event]) -> Violations:
         if kill_count := run.get("oom_kill_count"):
             yield run, f"the kernel killed {kill_count} processes at the memory limit"
         reported_bytes = report.get("peak_cache_bytes", 0)
-        for source, peak_bytes in [("allocated", run["peak_allocated_bytes"]), ("reported", reported_bytes)]:
+        allocated = f"allocated, {run.get('peak_page_cache_bytes', 0)} of them in the page cache,"
+        for source, peak_bytes in [(allocated, run["peak_allocated_bytes"]), ("reported", reported_bytes)]:
             if peak_bytes > run["budget_bytes"]:
                 yield run, f"{peak_bytes} bytes {source} with a budget of {run['budget_bytes']}"
         for (byte_count,) in select_operations(run, "page cache") if run["kind"] == "run" else []:
@@ -42,7 +44,9 @@ def check_fetch_limit(events: list[Event]) -> Violations:
         if not get_pinned_version(run) or was_killed(run) or run["has_hung"]:
             continue
         distinct_bytes = count_distinct_bytes(run)
-        if run["max_fetch_bytes"] and distinct_bytes > run["max_fetch_bytes"]:
+        has_readahead = run["interface"] == "mmap" or run["is_buffered"] or run["pattern"] == "files"
+        factor = READAHEAD_LIMIT_FACTOR if has_readahead else 1
+        if run["max_fetch_bytes"] and distinct_bytes > factor * run["max_fetch_bytes"]:
             yield run, f"{distinct_bytes} distinct bytes were read with --max-fetch {run['max_fetch_bytes']}"
         if (report := run["report"]) and report["bytes_fetched"] + report["bytes_reused"] < distinct_bytes:
             yield run, f"bytes_fetched is {report['bytes_fetched']}, but {distinct_bytes} were read"

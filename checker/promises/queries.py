@@ -70,6 +70,14 @@ def is_unconfirmed_revocation(event: Event) -> bool:
     return event["status"] == 69 and "storage node(s) have not confirmed" in event["stderr"]
 
 
+def list_fault_nodes(fault: Event) -> list[str]:
+    return fault.get("nodes") or [fault.get("node")]
+
+
+def list_unconfirmed_nodes(revocation: Event) -> list[str]:
+    return re.search(r"have not confirmed: (.*?)\.(?:\s|$)", revocation["stderr"])[1].split(", ")
+
+
 def was_refused_in_outage(event: Event, outages: list[Event]) -> bool:
     """Status 75 is documented for an admission that no replica answers."""
     is_silent = event["status"] == 75 and "has not answered" in event["stderr"]

@@ -20,6 +20,7 @@ STATUSES = {
     ("background", "failed_analysis"): 3,
     ("background", "max_fetch"): 69,
     ("background", "launcher"): KILLED,
+    ("background", "timeout"): 74,
     ("scripts", "agent"): KILLED,  # By the worker whose read has failed.
     ("scripts", "max_fetch"): KILLED,
 }
@@ -30,6 +31,7 @@ FATAL_FAULTS = {
 }
 # Readers get no error, and may be killed before they finish.
 BLOCKING_FAULTS = {
+    ("background", "timeout"),
     ("mounts", "server"),
     ("mounts", "server_and_command"),
     ("scripts", "agent"),

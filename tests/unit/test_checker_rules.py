@@ -84,6 +84,11 @@ def create_revocation(stderr):
         (UNCONFIRMED_MESSAGE, [create_fault()], False),
         (UNCONFIRMED_MESSAGE, [], True),
         (UNCONFIRMED_MESSAGE, [create_fault(start=20)], True),
+        (UNCONFIRMED_MESSAGE, [create_fault(node="storage-1")], True),
+        (UNCONFIRMED_MESSAGE, [create_fault("metadata", "metadata-0")], True),
+        (UNCONFIRMED_MESSAGE, [create_fault("cluster", "metadata-0") | {"is_outage": True}], False),
+        (UNCONFIRMED_MESSAGE, [create_fault(node="storage-1") | {"nodes": ["storage-0"]}], False),
+        (UNCONFIRMED_MESSAGE.replace("0.", "0, storage-1. Reconnect them"), [create_fault()], True),
         ("an error", [create_fault()], True),
     ],
 )
