@@ -10,4 +10,4 @@
 
 **Cost.** On a buffered mount, the server opens each file that is read. In two runs each at a load of 110, 1,500 small files took 1.6 to 1.7 s against 0.8 to 1.7, and 1,500 mapped windows 1.0 to 1.1 s against 0.7 to 0.8. Pages that are read again may need another request.
 
-**Test.** `integration/test_scans.py::test_page_cache_is_within_the_budget_just_after_a_read[buffered]`, and `test_pages_of_a_read_file_do_not_stay[writable]`.
+**Test.** `integration/test_scans.py::test_page_cache_is_within_the_budget_just_after_a_read[buffered]`. The case `writable` of `test_pages_of_a_read_file_do_not_stay` also passed before.

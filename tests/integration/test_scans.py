@@ -244,7 +244,7 @@ def test_pages_of_a_read_file_do_not_stay(cluster, tmp_path, variant):
                     return count_cached_bytes(os.getpid(), file.fileno()) < 2 << 20
             wait_until(is_dropped, timeout_seconds=20)
     """
-    label = cluster.publish_files(dict(list(FILES.items())[:3])).label
+    label = cluster.publish_files(dict(list(FILES.items())[:3]) | {"long/00.gz": bytes(24 * MIB)}).label
     options = [
         "--cache-budget",
         BUDGET_BYTES,
