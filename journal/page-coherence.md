@@ -31,7 +31,7 @@ New files have no direct handle at all, and neither has a buffered mount. For a 
 A mark that ended with the invalidation would not do before Linux 6.16, where a page is clean while its writeback is still queued. But a READ of that page waits for the writeback.
 The kernel sends no FSYNC after a direct write with `O_DSYNC`, so the server syncs it. An existing test caught that.
 
-**Kernels.** The argument holds for every kernel: from 6.9 by the steps above, and before that because nothing has direct I/O. It has been run on 7.3 only, in both modes.
+**Kernels.** The argument holds for every kernel: from 6.9 by the steps above, and before that because nothing has direct I/O. On 7.3, the tester's concurrent writers found nothing in 200 runs of 10 s, twice. On Debian's 6.12 under emulation, the tests' scripts for a write in flight and for the mtime passed, and so did 6 runs of those writers.
 
 ## Direct reads beside `fork`
 

@@ -58,6 +58,7 @@ async def test_scattered_slots_share_a_job_and_a_failed_write_affects_only_its_s
 
 async def test_hung_writeback_stops_further_writes_to_the_page_cache(monkeypatch, tmp_path, memory):
     monkeypatch.setattr(disk_copier, "DISK_TIMEOUT_SECONDS", 1)
+    monkeypatch.setenv("SLURM_MEM_PER_NODE", "256")
     file = ScratchFile(tmp_path, 1 << 30, is_buffered=True)
     monkeypatch.setattr(
         scratch_file, "write_back_file", lambda *_, **__: threading.Event().wait(), raising=False
@@ -67,7 +68,7 @@ async def test_hung_writeback_stops_further_writes_to_the_page_cache(monkeypatch
         written_count += len(
             await run_job(copier.write_slots, list(range(10)), list(range(start, start + 10)))
         )
-    assert 0 < written_count * BLOCK_BYTES < 32 << 20
+    assert 0 < written_count * BLOCK_BYTES < 52 << 20
 
 
 def test_buffered_write_never_extends_the_file(monkeypatch, tmp_path):

@@ -13,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from pinch.common.system.resources import get_memory_limit
 from pinch.common.system.threads import try_start_thread
 from pinch.model.digest import BLOCK_BYTES, hash_block
 from pinch.worker.agent.scratch_file import ScratchFile
@@ -22,8 +23,9 @@ DEMAND_THREAD_COUNT = 4
 PREFETCH_THREAD_COUNT = 2  # On a slow disk, a demand waits behind their extents.
 WRITE_THREAD_COUNT = 2
 MAX_BATCH_BLOCKS = 64  # Smaller extents share a job.
-# A buffered file is written back after this many blocks. The kernel cannot reclaim a page before that ends.
-WRITEBACK_BLOCKS = 128
+# A buffered file is written back after this part of the memory limit.
+WRITEBACK_DIVISOR, MIN_WRITEBACK_BLOCKS = 32, 128
+MAX_WRITEBACK_BACKLOG = 5  # In such parts.
 DISK_TIMEOUT_SECONDS = 10  # A disk that completes no operation for this long has hung.
 CHECK_COUNT = 10  # The timeout counts checks, so that a suspension of the whole job does not expire it.
 
@@ -128,7 +130,10 @@ class DiskCopier:
         self._demands = JobQueue(DEMAND_THREAD_COUNT, record_job)
         self._prefetches = JobQueue(PREFETCH_THREAD_COUNT, record_job)
         self._writes = JobQueue(WRITE_THREAD_COUNT, record_job)
-        self._dirty_count = 0  # The blocks that were written since the last writeback was queued.
+        limit_blocks = get_memory_limit() // BLOCK_BYTES if file.is_buffered else 0
+        self._writeback_count = max(limit_blocks // WRITEBACK_DIVISOR, MIN_WRITEBACK_BLOCKS)
+        self._written_count = self._submitted_count = 0  # In blocks. The latter have started their writeback.
+        self._writebacks = JobQueue(1, record_job)
         self._batch: list[Read] = []  # The prefetches of this iteration of the event loop.
         self._batch_block_count = 0
 
@@ -143,13 +148,22 @@ class DiskCopier:
             runs = itertools.compress(group_slots(disk_slots), results if has_ended else ())
             on_end(set(itertools.chain.from_iterable(runs)))
 
-        self._writes.add_job(
+        # While too much is unwritten, a write waits behind the writeback, and so meets a slow or hung disk.
+        is_behind = (
+            self._written_count - self._submitted_count > MAX_WRITEBACK_BACKLOG * self._writeback_count
+        )
+        (self._writebacks if is_behind else self._writes).add_job(
             Job(len(slots), lambda: results.extend(self._file.transfer_batch(operations, True)), end_write)
         )
-        self._dirty_count += len(slots)
-        if self._file.is_buffered and self._dirty_count >= WRITEBACK_BLOCKS:
-            self._dirty_count = 0  # If the disk falls behind, these jobs occupy the threads.
-            self._writes.add_job(Job(0, self._file.start_writeback, lambda has_ended: None))
+        if self._file.is_buffered:
+            self._written_count += len(slots)
+            if self._written_count % self._writeback_count < len(slots):
+                end_writeback = functools.partial(self._end_writeback, self._written_count)
+                self._writebacks.add_job(Job(0, self._file.start_writeback, end_writeback))
+
+    def _end_writeback(self, written_count: int, has_ended: bool) -> None:
+        if has_ended:
+            self._submitted_count = written_count
 
     def bypass_page_cache(self) -> None:
         self._file.bypass_page_cache()
