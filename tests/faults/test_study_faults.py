@@ -14,6 +14,7 @@ from tests.faults.test_restore_faults import bootstrap_replicas, restore_backup,
 from tests.support.faults import replace_disk, wait_for_node_state
 from tests.support.saves import PUBLISH_STEPS
 from tests.support.studies import Study
+from tests.support.trees import write_tree
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 TASK_NAMES = ["a", "b", "group/c", "group/d"]
@@ -290,6 +291,29 @@ def test_truncated_copy_of_an_uncommitted_result_is_repaired(create_cluster, tmp
     wait_until(is_repaired)
 
 
+@pytest.mark.parametrize("remedy", ["rerun", "discard"])
+def test_status_reports_a_lost_chunk_of_an_uncommitted_result(create_cluster, tmp_path, remedy):
+    cluster = create_cluster(2)
+    study = create_study(cluster, tmp_path)
+    study.run_task("intact", "seq 2 3000 > large")
+    study.commit_results("--expect", 1)
+    study.run_task("task", "seq 1 3000 > large")
+    cluster.run_pinch("cluster", "status", "--check")
+    for name in cluster.storage_names:
+        for path in list(cluster.get_data_directory(name).glob("chunks/*/*/*")):
+            if path.read_bytes().endswith(create_sequence(1)):
+                path.unlink()
+    result = cluster.run_pinch("cluster", "status", "--check", check=False)
+    assert result.returncode and f"{study.name}/task (uncommitted): 1 chunk(s) lost" in result.stdout
+    notes = write_tree(tmp_path / "notes", {"README": b"notes"})
+    study.run_pinch("publish", notes, study.name, "--base", study.name)
+    if remedy == "rerun":
+        study.run_task("task", "seq 3 3000 > large")
+    else:
+        study.call_command("discard", "--task", "task")
+    cluster.wait_until_healthy()
+
+
 def test_commit_repairs_one_damaged_copy_and_refuses_two(create_cluster, tmp_path):
     cluster = create_cluster(2)
     study = create_study(cluster, tmp_path)
@@ -364,13 +388,15 @@ def test_errors_name_the_remedy_if_a_restored_result_was_collected(create_cluste
     study.call_command("discard")
     cluster.run_pinch("gc", study.name)
     bootstrap_replicas(cluster, cluster.metadata_names)
-    restore_backup(cluster, backup)
+    cluster.run_pinch("metadata", "restore", backup)
+    wait_until(lambda: "task (uncommitted)" in cluster.run_pinch("cluster", "status", check=False).stdout)
     cluster.run_pinch("metadata", "allow-gc")
     listing = study.call_command("tasks", "--stale-on", study.version.label, "--timeout", 3, status=69)
     assert "the task 'task'" in listing.stderr
     assert "uncommitted result" in study.run_pinch("gc", study.name, status=69).stderr
     study.assert_commit_refused("the task 'task'", "--expect", 1, "--timeout", 3, status=69)
     study.run_task("task", "seq 2 3000 > large")
+    cluster.wait_until_healthy()
     cluster.run_pinch("gc", study.name)
     study.commit_results("--expect", 1)
     assert study.read_files() == {"task/large": create_sequence(2)}

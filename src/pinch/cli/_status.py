@@ -10,6 +10,7 @@ import click
 from pinch.cli._output import print_table, quote_path
 from pinch.model.messages import AuditReport, CacheStatus, ClusterStatus, NodeStatus
 from pinch.model.names import format_size
+from pinch.model.studies import RESULT_LABEL_SUFFIX
 
 MAX_NODE_ROW_COUNT = 20
 MAX_WARNING_COUNT = 3
@@ -145,6 +146,8 @@ def _print_audit(audit: AuditReport | None, show_all: bool) -> None:
             "no node that answers has the lost chunks: bring the other nodes back, "
             "publish the source to the same dataset again, or delete the versions"
         )
+    if any(item.version.endswith(RESULT_LABEL_SUFFIX) for item in audit.damaged_versions):
+        click.echo("to replace an uncommitted result, run its task again, or discard it")
 
 
 def _format_cache(node: CacheStatus) -> tuple[object, ...]:

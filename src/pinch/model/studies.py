@@ -12,6 +12,7 @@ from pinch.model.protocol import Count
 MAX_TASK_NAME_BYTES = 255
 MAX_FAILURE_CHARACTERS = 200
 MAX_DISCARD_COUNT = 1000  # In one request.
+RESULT_LABEL_SUFFIX = " (uncommitted)"  # It follows STUDY/TASK in an audit's report.
 
 TaskState = Literal["running", "succeeded", "failed", "lost"]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1 << 34)]
@@ -25,6 +26,10 @@ class StudyState(msgspec.Struct, frozen=True, omit_defaults=True):
     committed_number: int = 0  # Of the version that the last commit has created.
     change_count: int = 0  # Each commit, discard and restore changes it.
     is_packed: bool = False  # The tasks that had ended at the last commit are in packs.
+
+    @property
+    def needs_packing(self) -> bool:
+        return self.committed_batch > 0 and not self.is_packed
 
 
 class Seal(msgspec.Struct, frozen=True):

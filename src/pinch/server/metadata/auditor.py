@@ -1,4 +1,4 @@
-"""Finds the chunks of published versions that have fewer than two files (journal/audit.md).
+"""Finds the chunks of versions and uncommitted results that have fewer than two files (journal/audit.md).
 
 Nodes reconcile with each other, so only a comparison with the manifests finds a chunk that all have lost.
 """
@@ -33,6 +33,7 @@ from pinch.server.metadata.audit_client import AuditClient, Fingerprints, get_gr
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
 from pinch.server.metadata.dataset_audit import CopyCounts, DamagedVersion, DatasetIndex
 from pinch.server.metadata.manifests import ManifestStore
+from pinch.server.metadata.pending_results import ResultSnapshot, list_pending_results
 from pinch.server.metadata.references import Prefixes, get_prefixes
 from pinch.server.storage.epoch import EpochFence
 
@@ -105,6 +106,7 @@ class Auditor:
         self._publisher_client = publisher_client
         self._fetch_incarnations = fetch_incarnations
         self._states: dict[str, _DatasetState] = {}  # By dataset ID.
+        self._result_states: dict[str, _DatasetState] = {}  # Likewise, for each ResultSnapshot.
         self._refresh_report = CoalescedCall(self._try_audit)
         self._failures = FailureLog("the audit")
         self._audited_at = 0.0  # Unix time.
@@ -160,11 +162,10 @@ class Auditor:
         return self._states[dataset_id].damaged_at if dataset_id in self._states else -math.inf
 
     def _get_state(self, dataset: DatasetSnapshot) -> _DatasetState:
-        if (dataset_id := dataset.record.dataset_id) not in self._states:
-            self._states[dataset_id] = _DatasetState(
-                DatasetIndex(partial(self._manifests.load_pages, dataset_id))
-            )
-        return self._states[dataset_id]
+        states = self._result_states if isinstance(dataset, ResultSnapshot) else self._states
+        if (dataset_id := dataset.record.dataset_id) not in states:
+            states[dataset_id] = _DatasetState(DatasetIndex(partial(self._manifests.load_pages, dataset_id)))
+        return states[dataset_id]
 
     async def _audit_for_publisher(
         self, dataset: DatasetSnapshot, request: _RequestedAudit, hashed_since: float
@@ -201,7 +202,9 @@ class Auditor:
             if not dataset.versions:
                 self._states.pop(dataset.record.dataset_id, None)
         has_dataset = bool(datasets)  # Nodes inspect one without versions too: it may have a study's results.
-        datasets = [dataset for dataset in datasets if dataset.versions]
+        results = await list_pending_results(self._catalog, datasets)
+        self._result_states = {item.record.dataset_id: self._get_state(item) for item in results}
+        datasets = [dataset for dataset in datasets if dataset.versions] + results
         states = [self._get_state(dataset) for dataset in datasets]
         inspected_at = self._inspected_at
         if started_at > self._next_listing_time - MAX_BURST_SECONDS:
@@ -218,6 +221,15 @@ class Auditor:
         if any(state.damage for state in states):
             # A version that was deleted and collected during the listing has not lost its chunks.
             datasets = await self._catalog.list_datasets()
+            # Likewise a result that was replaced, discarded or committed.
+            current = await list_pending_results(self._catalog, datasets)
+            numbers = {number for item in current for number in item.versions}
+            datasets += [
+                item._replace(
+                    versions={key: item.versions[key] for key in numbers.intersection(item.versions)}
+                )
+                for item in results
+            ]
         labels = {record.version.label for dataset in datasets for record in dataset.versions.values()}
         damage = [item for item in damage if not labels.isdisjoint(item[0])]
         summaries = (row.summary for rows, _, _ in damage for label, row in rows.items() if label in labels)
@@ -369,6 +381,6 @@ class Auditor:
             await self._client.request_repairs(state.repairs)
 
     async def _request_rescues(self) -> None:
-        for dataset_id, state in list(self._states.items()):
+        for dataset_id, state in [*self._states.items(), *self._result_states.items()]:
             if len(state.lost_prefixes):
                 await self._client.request_rescues(dataset_id, self._fence.placement, state.lost_prefixes)

@@ -546,6 +546,14 @@ class Catalog:
         records = await self._store.get_range(prefix := dataset.get_task_key(""))
         return {record.key.removeprefix(prefix): decode_record(record, TaskRecord) for record in records}
 
+    async def load_all_tasks(self) -> dict[str, dict[str, TaskRecord]]:
+        """Return the result of load_tasks for each dataset ID that has any."""
+        tasks: dict[str, dict[str, TaskRecord]] = {}
+        for record in await self._store.get_range("tasks/"):
+            _, dataset_id, name = record.key.split("/", 2)
+            tasks.setdefault(dataset_id, {})[name] = decode_record(record, TaskRecord)
+        return tasks
+
     async def _load_placement(self) -> tuple[int, Placement]:
         record = await self._store.get(PLACEMENT_KEY)
         if record is None:

@@ -17,7 +17,7 @@ from msgspec.structs import astuple, replace
 from pinch.common.transport.tasks import CoalescedCall, capture_error, gather_all
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import PageReference
-from pinch.model.studies import Outcome, StudyState, TaskRecord, TaskResult, list_ancestor_names
+from pinch.model.studies import Outcome, TaskRecord, TaskResult, list_ancestor_names
 from pinch.server.metadata.catalog import Catalog, DatasetRecord, DatasetSnapshot, decode_record
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Record
 
@@ -62,10 +62,6 @@ def decode_pack(stored: Record) -> dict[str, TaskRecord]:
     return tasks
 
 
-def _needs_packing(study: StudyState) -> bool:
-    return study.committed_batch > 0 and not study.is_packed
-
-
 def _encode_packed_dataset(record: DatasetRecord) -> bytes:
     return msgspec.msgpack.encode(replace(record, study=replace(record.study, is_packed=True)))
 
@@ -103,7 +99,7 @@ def pack_backup_records(records: Mapping[str, bytes]) -> dict[str, bytes]:
             keys.setdefault((f"{kind}/", dataset_id), []).append(key)
     for dataset_key in (key for key in records if key.startswith("datasets/")):
         dataset = decode_record(Record(dataset_key, records[dataset_key], ABSENT), DatasetRecord)
-        if not _needs_packing(dataset.study):
+        if not dataset.study.needs_packing:
             continue
         stored_packs, stored_tasks = (
             [Record(key, records[key], ABSENT) for key in keys.get((prefix, dataset.dataset_id), [])]
@@ -172,7 +168,7 @@ class TaskPacks:
         """On the leader, pack each study that has had a commit since its last packing."""
         errors = []
         for dataset in self._catalog.list_cached_datasets():
-            if _needs_packing(dataset.record.study) and self._store.get_state().is_leader:
+            if dataset.record.study.needs_packing and self._store.get_state().is_leader:
                 errors.append(await capture_error(self.pack_study(dataset.name)))
         for error in filter(None, errors):
             raise error
@@ -183,7 +179,7 @@ class TaskPacks:
             return
         await self._catalog.check_rollback()
         dataset = await self._catalog.load_dataset(name)
-        if not _needs_packing(dataset.record.study):
+        if not dataset.record.study.needs_packing:
             return
         dataset_id, prefix = dataset.record.dataset_id, dataset.get_task_key("")
         # In this order, a task that another replica packs meanwhile fails the comparison of its record.
