@@ -12,7 +12,7 @@ Starts, results and the other updates each have an `AdmissionQueue`, and a task 
 | Cluster on 4 CPUs of a busy machine, one run each | Result |
 |---|---|
 | 4,000 starts at 150 a second, generator on the same CPUs | All in 27 s |
-| 1,500 whole tasks in 10 s, likewise | All recorded in 36 s |
+| 1,500 whole tasks in 10 s, likewise | All recorded in 58 s, or 36 s with retries of results at most 10 s apart |
 | 4,500 whole tasks in 15 s, likewise, with retries of results at most 10 s apart | All recorded in 174 s, and none between 40 and 65 s |
 | The same with retries at most 45 s apart, which is the fix, and the generator on other CPUs | All recorded in 103 s. A run directly afterwards took 0.4 s |
 

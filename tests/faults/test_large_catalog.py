@@ -21,8 +21,8 @@ def test_committed_tasks_are_packed_and_survive_a_restore(create_cluster, tmp_pa
     cluster = create_cluster(2, embedded_metadata=False, task_timeout_seconds=9)
     study = Study(cluster, cluster.publish_files({"input": b"1"}), tmp_path)
     study.run_task("a", "cp $D/input out")
-    (task_record,) = call_cluster(fetch_backup, cluster.config).select_records("tasks/").values()
     study.run_task("failed", "exit 3", status=3)
+    succeeded, failed = call_cluster(fetch_backup, cluster.config).select_records("tasks/").values()
     tasks = study.get_status()["tasks"]
     study.commit_results("--partial")
     wait_until(lambda: not call_cluster(fetch_backup, cluster.config).select_records("tasks/"))
@@ -30,7 +30,7 @@ def test_committed_tasks_are_packed_and_survive_a_restore(create_cluster, tmp_pa
     assert study.get_status()["tasks"] == expected_tasks
 
     backup = read_checked_file(backup_path := Path(write_backup(cluster, tmp_path)), Backup)
-    for name, committed_batch in (("committed", 1), ("pending", 0)):
+    for name, committed_batch, task_record in (("committed", 1, succeeded), ("uncommitted", 0, failed)):
         record = {
             "dataset_id": uuid.uuid4().hex,
             "study": {"open_batch": 2, "committed_batch": committed_batch},
@@ -47,7 +47,7 @@ def test_committed_tasks_are_packed_and_survive_a_restore(create_cluster, tmp_pa
         TASK_COUNT,
         4,
     )
-    for name in ("committed", "pending"):
+    for name in ("committed", "uncommitted"):
         assert len(cluster.run_pinch("study", "tasks", name).stdout.split()) == TASK_COUNT
 
     assert study.get_status()["tasks"] == expected_tasks
