@@ -40,5 +40,5 @@ A disk that is lost between the replica's question and the client's receipt of t
 
 ## Cost
 
-One request from the replica to each of those nodes, in parallel, over the probes' connections: the owners of the new chunks, and for an append all live holders.
+One request from the replica to each of those nodes, in parallel, over a standing connection and in a thread of its own: the owners of the new chunks, and for an append all live holders.
 A poll of an audit without damage no longer probes all nodes.

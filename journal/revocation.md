@@ -38,7 +38,7 @@ Every server that can answer with data does so only under a lease, which it rene
 
 **Running jobs survive a metadata outage,** of any length, because storage nodes renew each other's leases and hold the manifest pages too. They also survive the loss of
 machines, whenever a replica and a copy of every chunk are left. **Any other node, machine or failure domain that is cut off stops within a minute,** because it is no majority. With at most five partitions,
-that holds for every minority. With more, it holds for any two partitions, and three or more can by chance draw each other.
+that holds for every minority. With more, it holds for any two partitions, but three or more draw each other often enough to keep serving (17% a round for 3 of 10).
 
 A majority of the storage nodes that is cut off from all replicas receives the same messages as in an outage, so it must serve. So must one of two machines, or of three with three
 copies, if it has a replica: it cannot tell a partition from the loss of the others. `revoke` names those nodes, and exits with 69.

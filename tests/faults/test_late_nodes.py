@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from pinch.common.errors import UnavailableError
+from pinch.common.transport.client import HttpClient
 from pinch.model.digest import create_chunk_reference
 from pinch.server.storage.crash_loop import FILE_NAME, compute_probation_seconds
 from pinch.tools.cluster.processes import stop_processes
@@ -169,3 +170,40 @@ def test_comparison_is_not_repeated_for_each_new_epoch(create_cluster, monkeypat
     monkeypatch.setattr(drafts, "summarize_changes", summarize_across_epochs)
     append_files(cluster, name)
     assert len(calls) == 1
+
+
+def test_long_failure_timeout_makes_no_loop_of_rare_crashes():
+    assert compute_probation_seconds([0, 400, 800], 300) == 0
+
+
+BUSY_DISK_THREADS = """
+import asyncio, os
+
+to_thread = asyncio.to_thread
+
+async def queue_behind_writes(*arguments):
+    while os.path.exists(os.environ["BUSY_FILE"]):
+        await asyncio.sleep(0.05)
+    return await to_thread(*arguments)
+
+asyncio.to_thread = queue_behind_writes
+"""
+
+
+def test_commit_does_not_queue_behind_the_writes_of_a_busy_node(create_cluster, tmp_path):
+    cluster, marker = create_cluster(2), tmp_path / "busy"
+    (tmp_path / "sitecustomize.py").write_text(BUSY_DISK_THREADS)
+    cluster.kill_nodes("storage-0")
+    cluster.start_node("storage-0", ["env", f"PYTHONPATH={tmp_path}", f"BUSY_FILE={marker}"])
+    cluster.wait_until_healthy()
+    send_request = HttpClient.send_request
+
+    async def block_threads_at_commit(client, address, method, path, *arguments, **options):
+        if method == "POST" and path.endswith("/versions"):
+            marker.touch()
+        return await send_request(client, address, method, path, *arguments, **options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(HttpClient, "send_request", block_threads_at_commit)
+        cluster.publish_files(FILES, timeout_seconds=20)
+    assert marker.exists()

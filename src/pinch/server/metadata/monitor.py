@@ -148,11 +148,15 @@ class Monitor:
             MAX_SILENCE_SECONDS
         )
 
-    async def fetch_incarnations(self, dataset_id: str, members: Iterable[Member]) -> Incarnations:
+    async def fetch_incarnations(
+        self, dataset_id: str, members: Iterable[Member], follows_probes: bool = False
+    ) -> Incarnations:
         """The result omits the nodes that fail, or for which is_answering becomes false."""
         target = f"/v1/audit/incarnations/{dataset_id}"
         pending = tasks = {
-            member.name: asyncio.create_task(capture_error(self._prober.send_request(member, target)))
+            member.name: asyncio.create_task(
+                capture_error(self._prober.send_request(member, target, follows_probes))
+            )
             for member in members
         }
         try:

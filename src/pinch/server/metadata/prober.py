@@ -32,11 +32,14 @@ class Prober:
         self._timeout_seconds = scale_timeout(timeout_seconds)
         tls_context = create_client_context(settings.create_client_config().ca_certificate)
         self._client = PipelinedClient(tls_context, SILENCE_TIMEOUT_FACTOR * self._timeout_seconds)
+        # A node answers a connection in order, and a commit's request reads its disk.
+        self._commit_client = PipelinedClient(tls_context, SILENCE_TIMEOUT_FACTOR * self._timeout_seconds)
         self._probes: set[asyncio.Task[None]] = set()
 
-    async def send_request(self, member: Member, target: str) -> bytes:
-        """Send a GET request, without a timeout. Its response follows those of all earlier probes."""
-        return await self._client.send_request(member.address, "GET", target, self._token)
+    async def send_request(self, member: Member, target: str, follows_probes: bool) -> bytes:
+        """Send a GET request, without a timeout. With follows_probes, earlier probes are answered first."""
+        client = self._client if follows_probes else self._commit_client
+        return await client.send_request(member.address, "GET", target, self._token)
 
     async def probe_nodes(self, placement: Placement, watermark: int = 0) -> dict[str, Heartbeat]:
         """Return the heartbeats that arrive in time. A node answers once it has reached placement.epoch."""
@@ -47,7 +50,7 @@ class Prober:
             is_refusing = False
             target = f"/v1/heartbeat?epoch={placement.epoch}&watermark={watermark}"
             try:
-                body = await self.send_request(member, target)
+                body = await self.send_request(member, target, True)
                 if (heartbeat := decode_message(body, Heartbeat)).name == member.name:
                     heartbeats[member.name] = self.latest_heartbeats[member.name] = heartbeat
                     self.answer_times[member.name] = time.monotonic()
@@ -68,7 +71,8 @@ class Prober:
             probe.add_done_callback(self._probes.remove)
             await asyncio.wait([probe], timeout=MAX_WINDOW_SECONDS)
 
-        self._client.close_connections({member.address for member in placement.members})
+        for client in (self._client, self._commit_client):
+            client.close_connections({member.address for member in placement.members})
         await run_for_each(start_probe, placement.members, WINDOW_PROBE_COUNT)
         if pending := [probe for probe in probes if not probe.done()]:
             await asyncio.wait(pending, timeout=self._timeout_seconds)

@@ -84,7 +84,9 @@ class ReplicationEndpoints:
             # A loss is final only if the nodes that the audit has listed have reconciled since their start.
             await self._monitor.probe_nodes(placement)
             holders = placement.live_holders
-            incarnations = await self._monitor.fetch_incarnations(version.dataset_id, holders.values())
+            incarnations = await self._monitor.fetch_incarnations(
+                version.dataset_id, holders.values(), follows_probes=True
+            )
             if incarnations != audit.incarnations or incarnations.keys() != holders.keys():
                 return create_response(replace(status, is_audit_current=False))
             heartbeats = {

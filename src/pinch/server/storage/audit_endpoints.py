@@ -4,6 +4,7 @@ import asyncio
 import os
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from aiohttp import web
@@ -30,6 +31,7 @@ class AuditEndpoints:
         self._store = store
         self._inspector = Inspector(store)
         self._lock = asyncio.Lock()  # The audits of all replicas together occupy one disk thread.
+        self._incarnation_executor = ThreadPoolExecutor(1, "incarnation")  # It never queues behind writes.
 
     def get_routes(self) -> list[web.RouteDef]:
         return require_role(
@@ -44,7 +46,8 @@ class AuditEndpoints:
 
     async def _get_incarnation(self, request: web.Request) -> web.Response:
         dataset_id = request.match_info["dataset_id"]
-        return create_response(await asyncio.to_thread(self._store.read_incarnation, dataset_id))
+        future = self._incarnation_executor.submit(self._store.read_incarnation, dataset_id)
+        return create_response(await asyncio.wrap_future(future))
 
     async def _get_fingerprints(self, request: web.Request) -> web.Response:
         """Return for each dataset ID a value that changes whenever a chunk file is added or removed.
