@@ -10,6 +10,8 @@ from pinch.server.metadata.backup import Backup
 from pinch.server.metadata.task_packs import PACK_PREFIX
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.cluster.backup import fetch_backup
+from pinch.tools.cluster.launcher import START_TIMEOUT_SECONDS, compute_start_timeout
+from pinch.tools.cluster.processes import load_local_cluster
 from tests.faults.test_restore_faults import bootstrap_replicas, restore_backup, write_backup
 from tests.support.studies import Study
 from tests.support.waiting import wait_until
@@ -47,6 +49,7 @@ def test_committed_tasks_are_packed_and_survive_a_restore(create_cluster, tmp_pa
         TASK_COUNT,
         4,
     )
+    assert compute_start_timeout(load_local_cluster(cluster.directory)) > START_TIMEOUT_SECONDS
     for name in ("committed", "uncommitted"):
         assert len(cluster.run_pinch("study", "tasks", name).stdout.split()) == TASK_COUNT
 

@@ -53,7 +53,12 @@ async def commit_study(registry, content):
 async def describe_tasks(registry):
     """A committed result's manifest is garbage, so its root is not compared."""
     return [
-        (task.name, task.state, task.pending_result, replace(task.record, result=None, renewed_at=0))
+        (
+            task.name,
+            task.state,
+            task.pending_result,
+            replace(task.record, result=None, renewed_at=round(task.record.renewed_at, 3)),
+        )
         + ((replace(task.record.result, root=NO_ROOT, size=0),) if task.record.result else ())
         for task in (await registry.list_tasks("study"))[1]
     ]
@@ -140,14 +145,15 @@ async def test_listing_is_whole_while_the_study_is_committed_and_packed(store, m
     assert (task.state, task.pending_result) == ("succeeded", None)
 
 
-def test_packed_task_takes_under_60_bytes():
+def test_packed_task_keeps_its_times_in_under_60_bytes():
     generator, tasks = random.Random(0), {}
     for index in range(256):
         attempt_id, started_at = generator.randbytes(16).hex(), 1.8e9 + 3600 * generator.random()
         outcome = Outcome(0, 600 * generator.random(), generator.random(), generator.getrandbits(33))
         result, machine = TaskResult(NO_ROOT, 0, 2, attempt_id, 1), f"worker-{generator.randrange(1000):04}"
+        ended_at = started_at + outcome.wall_seconds + generator.randrange(1000) / 1000
         tasks[f"sub-{index:04}"] = TaskRecord(
-            1, 1, attempt_id, "user", machine, started_at, started_at, outcome, result
+            1, 1, attempt_id, "user", machine, started_at, ended_at, outcome, result
         )
     assert decode_pack(Record("key", value := encode_pack(tasks), 1)) == tasks
     assert len(value) < 60 * len(tasks)

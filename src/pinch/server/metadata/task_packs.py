@@ -37,12 +37,15 @@ class _StoredPack(msgspec.Struct, frozen=True, array_like=True):
 
 
 def encode_pack(tasks: Tasks) -> bytes:
-    """This omits what only a running attempt or a pending result needs: renewed_at, root and size."""
+    """This omits root and size, which only a pending result needs, and rounds renewed_at to milliseconds."""
     rows = []
     for name, record in sorted(tasks.items()):
         assert record.outcome is not None
         result = record.result or TaskResult(NO_ROOT, 0, 0, record.attempt_id, 0)
-        attempt = record.attempt_number, record.user, record.machine, record.started_at
+        delay_milliseconds = round(
+            1000 * (record.renewed_at - record.started_at - record.outcome.wall_seconds)
+        )
+        attempt = record.attempt_number, record.user, record.machine, record.started_at, delay_milliseconds
         result_id = "" if result.attempt_id == record.attempt_id else result.attempt_id
         ids = bytes.fromhex(record.attempt_id), bytes.fromhex(result_id)
         rows.append((name, *ids, result.file_count, result.batch, *attempt, *astuple(record.outcome)))
@@ -54,10 +57,12 @@ def decode_pack(stored: Record) -> dict[str, TaskRecord]:
     columns = msgspec.msgpack.decode(zlib.decompress(decode_record(stored, _StoredPack).columns))
     tasks = {}
     for name, attempt_id, result_id, file_count, batch, *fields in zip(*columns, strict=True):
-        number, user, machine, started_at, *outcome = fields
+        number, user, machine, started_at, delay_milliseconds, *outcome_fields = fields
+        outcome = Outcome(*outcome_fields)
+        ended_at = started_at + outcome.wall_seconds + delay_milliseconds / 1000
         result = TaskResult(NO_ROOT, 0, file_count, (result_id or attempt_id).hex(), batch) if batch else None
         tasks[name] = TaskRecord(
-            1, number, attempt_id.hex(), user, machine, started_at, started_at, Outcome(*outcome), result
+            1, number, attempt_id.hex(), user, machine, started_at, ended_at, outcome, result
         )
     return tasks
 

@@ -42,6 +42,7 @@ from pinch.tools.cluster.provisioning import create_cluster_directory, load_cred
 DEFAULT_HOST = "127.0.0.1"
 DEFAULT_STORAGE_NODE_COUNT = 4
 START_TIMEOUT_SECONDS = 180
+MIN_SCAN_BYTES_PER_SECOND = 1 << 20  # The replicas compare their databases before they serve.
 RECONCILE_WAIT_SECONDS = 5
 POLL_SECONDS = 0.05
 FAILURE_POLL_SECONDS = 0.2
@@ -210,11 +211,20 @@ def _check_processes(directory: Path, started: list[tuple[LocalNode, subprocess.
             raise UnavailableError(f"{node.name} exited: {reason} (see {log_file})")
 
 
+def compute_start_timeout(cluster: LocalCluster) -> float:
+    size_bytes = 0
+    for node in cluster.nodes:
+        with contextlib.suppress(OSError):  # A replica that has started may be replacing its copy.
+            paths = Path(node.data_directory).glob("store/*/member/snap/db")
+            size_bytes += sum(path.stat().st_size for path in paths)
+    return START_TIMEOUT_SECONDS + size_bytes / MIN_SCAN_BYTES_PER_SECOND
+
+
 async def _wait_until_ready(
     metadata: MetadataClient, directory: Path, cluster: LocalCluster, started_count: int
 ) -> None:
     """Wait until every node answers, and briefly for them to reconcile, which may otherwise take long."""
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS + started_count
+    deadline = time.monotonic() + compute_start_timeout(cluster) + started_count
     reconcile_deadline = None
     nodes = list_configured_nodes(directory, cluster)
     while True:

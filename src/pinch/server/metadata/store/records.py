@@ -53,6 +53,8 @@ _VALUE_HEADER_BYTES = 5
 _PAGE_SIZE = 8192  # For each page, etcd walks the index of all remaining keys.
 _FIRST_PAGE_SIZE = 512
 _PAGE_BYTES = 2 << 20
+# A full scan reads these ranges in turn, to shorten those walks: earlier releases left all tasks' records.
+_SCAN_BOUNDARIES = [b"\0", *(b"tasks/%x" % digit for digit in range(1, 16)), b"\0"]
 
 T = TypeVar("T")
 
@@ -251,7 +253,7 @@ class RecordClient:
         async for _ in self.iterate_records():
             pass
 
-    def iterate_records(self, revision: int = 0) -> AsyncIterator[tuple[bytes, bytes, int]]:
+    async def iterate_records(self, revision: int = 0) -> AsyncIterator[tuple[bytes, bytes, int]]:
         """Yield each key of this member's copy with its verified value and its revision. Needs no quorum.
 
         With revision 0, each page is read at the latest revision.
@@ -261,7 +263,9 @@ class RecordClient:
             request = request | {"revision": str(revision)}
             return await self._gateway.call("kv/range", request, RecordPage, LONG_TIMEOUT_SECONDS)
 
-        return _iterate_range(read_page, b"\0", b"\0", is_snapshot=False)
+        for start, end in itertools.pairwise(_SCAN_BOUNDARIES):
+            async for item in _iterate_range(read_page, start, end, is_snapshot=False):
+                yield item
 
     async def _wait_for_barrier(self) -> int:
         """Return this member's revision at a barrier sent after this call. Concurrent reads share one."""
