@@ -271,6 +271,14 @@ def test_user_with_an_ambient_capability_has_namespaces(cluster, label, on_node,
     assert result.stdout.split() == ["one", "first:0"]
 
 
+def test_runs_with_different_process_limits_share_no_user_namespace(cluster, label, on_node, job_directory):
+    script = f"""RUN=first hold_run first {label}
+        print_namespace() {{ pinch run {label} -- readlink /proc/self/ns/user; }}
+        print_namespace; print_namespace; (ulimit -Su 5000; print_namespace); end_run first"""
+    first, second, limited, _ = run_job(cluster, on_node, job_directory, "user", script).stdout.split()
+    assert first == second != limited
+
+
 def test_concurrent_runs_of_a_user_reach_each_other_s_processes(cluster, label, on_node, job_directory):
     """As MPI's ranks do. The third run starts after the one that has created the user namespace has ended."""
     script = f"""export BEFORE='echo $$ > $RUN.analysis'

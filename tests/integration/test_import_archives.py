@@ -27,6 +27,7 @@ from tests.integration.test_export_versions import assert_refused
 from tests.integration.test_import_sources import DATA, import_url
 from tests.support.cluster import create_dataset_name
 from tests.support.object_store import serve_in_thread
+from tests.support.saves import run_shell
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 
 FILES = create_random_files(4, 100_000, 0)
@@ -418,3 +419,21 @@ def test_tar_whose_data_changes_after_its_index_is_refused(cluster, tmp_path):
     path.write_bytes(flip_bit(data, 150_000))
     with pytest.raises(UsageError, match="changed during the publish"):
         publish_source(cluster.config, source, create_dataset_name(), PublishOptions())
+
+
+@pytest.mark.xfail(
+    reason="F723: only the listed paths are searched for a run's record", raises=AssertionError
+)
+def test_listed_results_of_a_failed_run_are_not_imported(cluster, tmp_path):
+    version = cluster.publish_files({"a": b"1"})
+    run_shell(cluster, version, tmp_path / "results", "put 1 a; exit 3", in_results=True)
+    archive = shutil.make_archive(tmp_path / "archive", "tar", tmp_path, "results")
+    (tmp_path / "list").write_text("a\n")
+    arguments = [
+        "publish",
+        f"tar://results::{archive}",
+        create_dataset_name(),
+        "--files-from",
+        tmp_path / "list",
+    ]
+    assert cluster.run_pinch(*arguments, check=False).returncode != 0

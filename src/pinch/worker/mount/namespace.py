@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import resource
 from collections.abc import Callable
 
 from pinch.common.errors import AdmissionError
@@ -12,6 +13,13 @@ from pinch.common.system.procfs import read_process_file, read_process_status
 
 CLONE_NEWNS, CLONE_NEWUSER = 0x20000, 0x10000000
 CAP_DAC_OVERRIDE, CAP_DAC_READ_SEARCH, CAP_SYS_ADMIN = 1, 2, 21
+# The kernel charges all members of a user namespace against its creator's values of these.
+NAMESPACE_LIMITS = (
+    resource.RLIMIT_NPROC,
+    resource.RLIMIT_MEMLOCK,
+    resource.RLIMIT_SIGPENDING,
+    resource.RLIMIT_MSGQUEUE,
+)
 
 
 def needs_user_namespace() -> bool:
@@ -52,7 +60,8 @@ def enter_shared_user_namespace(registry_directory: str) -> None:
     Each member has an empty file that is named after its process ID and its start time.
     """
     inodes = (os.stat(f"/proc/self/ns/{kind}").st_ino for kind in ("user", "pid"))
-    directory = f"{registry_directory}/{'-'.join(map(str, (*inodes, os.getegid())))}"
+    limits = (resource.getrlimit(kind)[0] for kind in NAMESPACE_LIMITS)
+    directory = f"{registry_directory}/{'_'.join(map(str, (*inodes, os.getegid(), *limits)))}"
     os.makedirs(directory, 0o700, exist_ok=True)
     lock = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:

@@ -13,7 +13,8 @@ from pinch.worker.outputs.results import LOCK_NAME_PREFIX, get_lock_path
 RECORD_NAME, LOCK_PREFIX = RESULTS_RECORD_NAME.encode(), LOCK_NAME_PREFIX.encode()
 STATUS_PATTERN = re.compile(rb'"exit_status":\s*(-?\d+)')  # It precedes the record's long fields.
 UNFINISHED_PROBLEM = (
-    "it has the results of a run that was killed or has not ended: run it again, or exclude it"
+    "it has the results of a run that was killed or has not ended, as the .pinch-lock-* file beside it "
+    "shows: run it again or exclude it. If that file is left from an earlier copy, remove it"
 )
 
 
