@@ -3,6 +3,7 @@
 import contextlib
 import random
 import subprocess
+import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -229,6 +230,22 @@ def test_task_fails_with_69_unless_its_results_are_on_two_nodes(create_cluster, 
     assert study.get_states() == {"task": "failed"}
 
 
+MARKED_REFUSAL = """
+import os
+from pinch.tools.studies.attempt import AttemptProcess, NotFoundError
+
+call_across_restore = AttemptProcess._call_across_restore
+
+def call_and_mark(*arguments):
+    try:
+        call_across_restore(*arguments)
+    except NotFoundError:
+        open(os.environ["MARKER"], "w").close()
+        raise
+
+AttemptProcess._call_across_restore = call_and_mark
+"""
+
 PAUSED_RESULT = """
 import os, signal
 from pinch.tools.publisher.uploader import Uploader
@@ -378,6 +395,30 @@ def test_newest_attempt_of_each_task_continues_through_a_restore(create_cluster,
     new_study.finish_task(first)
     new_study.commit_results("--expect", 1)
     assert new_study.read_files() == {"first/large": create_sequence(1)}
+
+
+def test_restore_revives_no_refused_attempt_and_a_discard_fails_no_other(create_cluster, tmp_path):
+    cluster = create_cluster(2, task_timeout_seconds=12)
+    study = create_study(cluster, tmp_path)
+    study.run_task("discarded")
+    backup = write_backup(cluster, tmp_path / "backups")
+    (tmp_path / "sitecustomize.py").write_text(MARKED_REFUSAL)
+    study.environment |= {"PYTHONPATH": str(tmp_path), "MARKER": str(marker := tmp_path / "refused")}
+    superseded, running = (study.start_task(name, "put old out") for name in ("corrected", "running"))
+    study.run_task("corrected", "put new out")
+    wait_until(marker.exists)
+    (attempt_process := find_attempt_process(running)).suspend()
+    try:
+        bootstrap_replicas(cluster, cluster.metadata_names)
+        restore_backup(cluster, backup)
+        (resumption := threading.Timer(1.5, attempt_process.resume)).start()
+        study.call_command("discard", "--task", "discarded")
+        resumption.join()
+    finally:
+        attempt_process.resume()
+    study.finish_task(running)
+    study.finish_task(superseded, 74)
+    assert study.get_states() == {"running": "succeeded"}
 
 
 def test_errors_name_the_remedy_if_a_restored_result_was_collected(create_cluster, tmp_path):

@@ -261,12 +261,15 @@ class StudyRegistry:
             ):
                 return
 
-    async def seal_batch(self, name: str) -> Seal:
-        """A repeated request only seals a further batch."""
+    async def _check_restore_hold(self) -> None:
         hold = await read_deletion_hold(self._store)
         hold_seconds = self.timeout_seconds / (RENEWALS_PER_TIMEOUT - 1)
         if hold and 0 <= self._get_time() - hold.restored_at < hold_seconds:
             raise UnavailableError(f"running tasks register again within {hold_seconds:.0f} s of a restore")
+
+    async def seal_batch(self, name: str) -> Seal:
+        """A repeated request only seals a further batch."""
+        await self._check_restore_hold()
         while True:
             dataset = await self.load_study(name)
             study = dataset.record.study
@@ -278,6 +281,7 @@ class StudyRegistry:
 
     async def discard_tasks(self, name: str, task_names: list[str], guard: RequestGuard) -> None:
         """Delete the records, and with them the pending results. A commit in progress is then refused."""
+        await self._check_restore_hold()
         while True:
             dataset = await self.load_study(name)
             study = dataset.record.study

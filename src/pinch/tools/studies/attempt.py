@@ -39,6 +39,7 @@ INTERRUPTION_FAILURE = "a signal has interrupted the task before its results wer
 
 class AttemptProcess:
     _attempt: Attempt  # Once it has begun.
+    _final_refusal: NotFoundError | None = None
 
     def __init__(
         self,
@@ -158,13 +159,17 @@ class AttemptProcess:
 
     def _call_across_restore(self, function: Callable[[], object]) -> None:
         """If the attempt is unknown because a restore has lost it, register it and repeat the call."""
+        if self._final_refusal:
+            raise self._final_refusal
         try:
             function()
         except NotFoundError as error:
             request = AttemptRequest(self._task.task_name, self._machine)
             try:
                 self._send_request("/restoration", AttemptRestoration(request, self._attempt))
-            except PinchError:
+            except PinchError as refusal:
+                if isinstance(refusal, NotFoundError):  # A later restore may forget what has superseded it.
+                    self._final_refusal = error
                 raise error from None
             function()
 
