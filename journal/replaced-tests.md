@@ -101,3 +101,17 @@ A model that had written none of the changes compared the tests of both commits.
 | The publisher's bypass and the slow-node threshold | Scaled in all tests without faults | `test_concurrent_publishes_bypass_no_healthy_node` has the product's |
 | The follower of a live trace; h5dump's rerun | Lookahead off; a delay of 2 s | Both also run with the defaults, with bounds on prefetched reads or misses, and on bytes |
 | Lookahead's `run_loop` | A stopped clock, and any number of slices | 0.5 ms for each step of a search, about the measured mean, and 100 slices. No bound on misses had to change. The analysis has one BLAS thread: with 8, the scan for a raw matrix failed at 1 ms a step, and with one at 2 ms |
+
+## Replaced for 0.4.0
+
+Models that had not written the changes compared the tests' diffs. Those that asserted a bug's behaviour now assert the fix, and were judged as strict or stricter. These were not:
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_running_job_needs_no_replica_even_after_storage_restarts` | **Weaker:** both storage nodes restart, not one | One node alone is F219's scenario, and now has no lease. The review found F680 behind it, which has its own test |
+| The checker's rule on `--max-fetch` | **Weaker:** a quarter more for mappings, buffered mounts and small files | The cost of F572, which is open as F631 |
+| `test_holders_are_kept_until_settled` | A deferred group needs a bypassed holder, not a bypassed source | A full owner can leave a source with space |
+| `test_preempted_job_without_root_leaves_nothing_after_its_requeue` | One lock file may remain | It records the killed run (F540) |
+| `test_client_may_leave_a_body_unless_it_has_waited` | A client that leaves a body at once gets 0 | F560. A real timeout still gives 69 |
+| `test_run_ends_if_its_agent_spins_with_writes` | A longer time bound, and no longer an expected failure | F90 |
+| `test_promises_hold_under_seeded_faults` | Three tests with the same faults and assertions. The audit no longer follows the health phase in CI | N35. Not reviewed independently, nor were the checker's other changes |

@@ -21,6 +21,7 @@ A named test is an expected failure. A row without one is a gap in speed or in t
 | F635 | 2 | Left of F552: obstore's pickle loses the endpoint. MinIO refuses the bucket's name, but a store that answers 404 gives fill values | None |
 | F636 | 2 | Left of F90: a mount server's loop with I/O is not detected, and a sleeping one is killed only after 10 stall timeouts | None |
 | F637 | 2 | Left of F540: a killed run's results are published if they were moved from their lock file, or their parent was read-only | None |
+| F638 | 2 | Left of N7: through the gateway, a standing worker's client without retries can return fill values before its run is killed | None |
 | [F723](bug-F723-file-list-imports-failed-results.md) | 2 | `--files-from` imports a failed run's results | `integration/test_import_archives::test_listed_results_of_a_failed_run_are_not_imported` |
 | [K14](bug-K14-memory-kills.md) | 2 | In 256 MiB, a run that has read under 20 MiB has up to 20 MiB less room than in 0.2.0, and a very fast allocation can outrun the cache | `integration/test_memory_pressure::test_allocation_fits_a_small_worker_without_the_agent_reacting` |
 | N8 | 2 | An outside use through a read-only or noatime bind mount is not detected (from another /tmp: as a local copy) | `integration/test_outside_limits::test_outside_use_through_a_read_only_bind_mount_fails_the_run` |
@@ -109,6 +110,7 @@ No fix is possible, the contracts decide the behaviour, or the test shows the sa
 | [N7](bug-N7-standing-worker-returns-fill-values.md) | 1 | A standing worker under `pinch run` returned fill values. That it does not see another run's writes is rule 1 | `libraries/test_standing_workers` |
 | [N19](bug-N19-serve-reports-nothing.md) | 1 | `pinch serve` exits with 69 after abandoned or interrupted requests. A disconnected client gets fill values after the stop, as from nginx | `libraries/test_served_clients` |
 | [F90](bug-F90-process-limits.md) | 2 | A run hung if its agent or gateway spun with I/O | `integration/test_hung_helpers::test_run_ends_if_its_agent_spins_with_writes` |
+| [F219](bug-F219-revocation-misses-nodes.md) | 2 | An isolated storage node served a revoked token without a bound. One that cannot tell its partition from an outage still does, and `revoke` names it | `faults/test_revocation_faults::test_storage_nodes_serve_through_an_outage_only_as_a_majority` |
 | [F288](bug-F288-tar-with-zero-tail.md) | 2 | A sparse, interrupted download of a tar file was imported (a short tail of written zeros remains a limit, as with `tar`) | `integration/test_import_archives::test_interrupted_download_into_a_sparse_file_is_refused` |
 | [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | 2 | A publish accepted a reference to a mount path | `libraries/test_saved_references::test_publish_refuses_a_reference_to_a_path_of_pinch_each_time` |
 | [F498](bug-F498-old-release-collects-task-results.md) | 2 | An earlier release started on later data, and collected the results of tasks | `compatibility/test_fixtures::test_stored_data_opens_whole` |
@@ -225,6 +227,7 @@ No fix is possible, the contracts decide the behaviour, or the test shows the sa
 | [F665](bug-N7-standing-worker-returns-fill-values.md) | 3 | An argument made a process a standing worker (never released) | `libraries/test_standing_workers::test_only_the_program_makes_a_process_a_worker` |
 | [F667](bug-F667-utime-after-store.md) | 3 | `utime` writes back earlier stores first | `integration/test_page_coherence::test_store_through_a_mapping_changes_the_mtime_once` |
 | [F681](bug-F681-third-copies-deleted.md) | 3 | With three copies and two machines, third copies were deleted (never released) | `unit/test_migration::test_drain_with_two_of_three_copies_ends_unless_it_removes_an_independent_one` |
+| [F740](bug-F740-report-of-packed-study-has-no-durations.md) | 3 | Packing a committed task lost its end time (never released) | `unit/test_task_packs` |
 | [F742](bug-F508-restore-fails-running-task.md) | 3 | A discard after a restore failed other running tasks | `faults/test_study_faults::test_restore_revives_no_refused_attempt_and_a_discard_fails_no_other` |
 | [N23](bug-N23-cancellation-gives-69.md) | 3 | Polars's `head` gave 69. Limits (safe refusals): LRUStoreCache, fsspec's retries and unusual names over `{http}` | `integration/test_gateway_runs::test_polars_may_cancel_a_request_soon` |
 | [N25](bug-N25-restarted-dask-worker-keeps-version.md) | 3 | `client.restart()` kept a dask worker's version | `libraries/test_standing_workers::test_run_of_a_nanny_lasts_until_all_of_its_workers_are_restarted` |
