@@ -8,6 +8,6 @@
 
 **Fix.** The leader packs a committed study's tasks, and a backup is paged. [task-packs.md](../task-packs.md) has the design and the measurements.
 
-**Cost.** A task's first start and a listing read one more key. etcd collects its garbage more often. A committed task still takes about 53 bytes.
+**Cost.** A task's first start and a listing read one more key. etcd collects its garbage more often. A committed task still takes about 56 bytes.
 
 **Tests.** `tests/unit/test_task_packs.py`, `tests/faults/test_large_catalog.py`, and the fixtures of 2fda4512 in `tests/compatibility`.
