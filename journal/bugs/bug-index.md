@@ -41,6 +41,7 @@ A named test is an expected failure. A row without one is a gap in speed or in t
 | [F628](bug-F628-table-with-gaps.md) | 3 | Lookahead does not follow an ascending table with gaps | `unit/test_lookahead_stacks::test_table_with_gaps_is_followed` |
 | [F629](bug-F629-damaged-hdf5-result.md) | 3 | A result file so damaged that libhdf5 crashes or loops (9 of 1,400 fuzzed files) ends or blocks its save or task. The check of references caused it | None |
 | [F631](bug-F631-fetch-limit-is-exceeded.md) | 3 | With readahead, a run can read up to a quarter more than `--max-fetch` | None |
+| F639 | 3 | Left of F516: a committed task still takes 56 bytes, the first start on a year of 0.3.0's tasks takes 1,252 MiB, and a join's steps have a fixed timeout | None |
 | [F722](bug-F722-port-check-fails-run.md) | 3 | A port check of the gateway gives 69 to a run that has read a Zarr 2 array through aiohttp | None |
 | [K19](bug-K19-study-start.md) | 3 | A start of 1,500 runs has a median stall of up to 8.3 s at 20 ms | None |
 | [K23](bug-K23-two-replicas-without-quorum.md) | 3 | A replica that crashes while another is down waits for that one | `faults/test_replica_restart::test_majority_serves_after_a_crash_while_the_third_replica_is_down` |
@@ -185,6 +186,7 @@ No fix is possible, the contracts decide the behaviour, or the test shows the sa
 | [F682](bug-F682-commits-block-probes-of-busy-nodes.md) | 2 | The check of F497 blocked the probes of busy nodes (never released) | `faults/test_late_nodes::test_commit_does_not_queue_behind_the_writes_of_a_busy_node` |
 | [F720](bug-F720-limit-of-one-run-binds-others.md) | 2 | One run's `ulimit -u` bound the user's other runs (never released) | `integration/test_default_paths::test_runs_with_different_process_limits_share_no_user_namespace` |
 | [F741](bug-F508-restore-fails-running-task.md) | 2 | The fix of F508 revived a superseded attempt (never released) | `faults/test_study_faults::test_restore_revives_no_refused_attempt_and_a_discard_fails_no_other` |
+| [F743](bug-F743-discard-omits-running-tasks.md) | 2 | A discard of all tasks after a restore omitted the running ones (never released) | `faults/test_study_faults::test_discard_of_all_tasks_after_a_restore_includes_the_running_ones` |
 | [N2](bug-F507-lagging-replica-serves-revoked-token.md) | 2 | Empty replicas accepted a revoked `admin` token before the restore | `faults/test_revocation_faults::test_empty_replica_refuses_a_revoked_admin_token_before_the_restore` |
 | [N12](bug-N12-job-control.md) | 2 | A command in its own process group reads the terminal (not in a study's task), and a stop returns the prompt | `integration/test_launcher_transparency::test_command_in_its_own_process_group_reads_the_terminal` |
 | [N15](bug-N15-page-cache-outside-budget.md) | 2 | A buffered mount's pages count in the page budget, and writable handles have direct I/O | `integration/test_scans::test_page_cache_is_within_the_budget_just_after_a_read` |
@@ -227,7 +229,7 @@ No fix is possible, the contracts decide the behaviour, or the test shows the sa
 | [F665](bug-N7-standing-worker-returns-fill-values.md) | 3 | An argument made a process a standing worker (never released) | `libraries/test_standing_workers::test_only_the_program_makes_a_process_a_worker` |
 | [F667](bug-F667-utime-after-store.md) | 3 | `utime` writes back earlier stores first | `integration/test_page_coherence::test_store_through_a_mapping_changes_the_mtime_once` |
 | [F681](bug-F681-third-copies-deleted.md) | 3 | With three copies and two machines, third copies were deleted (never released) | `unit/test_migration::test_drain_with_two_of_three_copies_ends_unless_it_removes_an_independent_one` |
-| [F740](bug-F740-report-of-packed-study-has-no-durations.md) | 3 | Packing a committed task lost its end time (never released) | `unit/test_task_packs` |
+| [F740](bug-F740-report-of-packed-study-has-no-durations.md) | 3 | The report of a packed study had no durations (a regression of F516, in no release) | `unit/test_task_packs::test_packed_study_answers_like_an_unpacked_one` |
 | [F742](bug-F508-restore-fails-running-task.md) | 3 | A discard after a restore failed other running tasks | `faults/test_study_faults::test_restore_revives_no_refused_attempt_and_a_discard_fails_no_other` |
 | [N23](bug-N23-cancellation-gives-69.md) | 3 | Polars's `head` gave 69. Limits (safe refusals): LRUStoreCache, fsspec's retries and unusual names over `{http}` | `integration/test_gateway_runs::test_polars_may_cancel_a_request_soon` |
 | [N25](bug-N25-restarted-dask-worker-keeps-version.md) | 3 | `client.restart()` kept a dask worker's version | `libraries/test_standing_workers::test_run_of_a_nanny_lasts_until_all_of_its_workers_are_restarted` |

@@ -421,6 +421,25 @@ def test_restore_revives_no_refused_attempt_and_a_discard_fails_no_other(create_
     assert study.get_states() == {"running": "succeeded"}
 
 
+def test_discard_of_all_tasks_after_a_restore_includes_the_running_ones(create_cluster, tmp_path):
+    cluster = create_cluster(2, task_timeout_seconds=18)
+    study = create_study(cluster, tmp_path)
+    study.run_task("earlier")
+    backup = write_backup(cluster, tmp_path / "backups")
+    running = study.start_task("running")
+    (attempt_process := find_attempt_process(running)).suspend()
+    try:
+        bootstrap_replicas(cluster, cluster.metadata_names)
+        restore_backup(cluster, backup)
+        (resumption := threading.Timer(2, attempt_process.resume)).start()
+        study.call_command("discard")
+        resumption.join()
+    finally:
+        attempt_process.resume()
+    study.finish_task(running, 74)
+    assert study.get_states() == {}
+
+
 def test_errors_name_the_remedy_if_a_restored_result_was_collected(create_cluster, tmp_path):
     cluster = create_cluster(2, embedded_metadata=False, task_timeout_seconds=9)
     study = create_study(cluster, tmp_path)

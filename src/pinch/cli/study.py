@@ -174,13 +174,16 @@ def discard_tasks(name: str, task_names: tuple[str, ...], timeout: float) -> Non
     """
 
     async def discard(metadata: MetadataClient) -> int:
+        send_names = partial(
+            metadata.send_request, "POST", f"/v1/studies/{name}/discards", retry_seconds=timeout
+        )
+        await send_names([])  # After a restore, this waits until the running attempts are listed again.
         known_names = {task.name for task in (await fetch_study(metadata, name, timeout)).tasks}
         if unknown_names := set(task_names) - known_names:
             raise NotFoundError(f"the study {name} has no task {min(unknown_names)!r}")
         names = sorted(set(task_names) or known_names)
         for start in range(0, len(names), MAX_DISCARD_COUNT):
-            batch = names[start : start + MAX_DISCARD_COUNT]
-            await metadata.send_request("POST", f"/v1/studies/{name}/discards", batch, retry_seconds=timeout)
+            await send_names(names[start : start + MAX_DISCARD_COUNT])
         return len(names)
 
     print_notice(f"discarded {call_cluster(discard)} task(s) of {name}")
