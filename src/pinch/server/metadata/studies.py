@@ -282,7 +282,10 @@ class StudyRegistry:
     async def discard_tasks(self, name: str, task_names: list[str], guard: RequestGuard) -> None:
         """Delete the records, and with them the pending results. A commit in progress is then refused."""
         await self._check_restore_hold()
-        while task_names:
+        if not task_names:  # The client only waits for that hold.
+            await guard.commit(Transaction({}, {}))
+            return
+        while True:
             dataset = await self.load_study(name)
             study = dataset.record.study
             record = replace(dataset.record, study=replace(study, change_count=study.change_count + 1))
