@@ -61,3 +61,23 @@ The runs of the mix whose median slowdown rose by more than 60%:
 |---|---|---|
 | `day` | 1.52, 1.54, 1.55 | 1.59, 1.58, 1.57 |
 | `real` | 1.69, 1.79, 1.79 | 1.73, 1.86, 1.80 |
+
+The same with the seed 223, after the last change to the source:
+
+| Total slowdown | 2fda4512 | dcd27aba |
+|---|---|---|
+| `day` | 1.55, 1.56, 1.49 | 1.51, 1.46, 1.57 |
+| `real` | 1.73, 1.84, 1.81 | 1.91, 1.77, 1.80 |
+| `unseen` | 2.14, 2.18, 2.09 | 2.13, 2.18, 2.21 |
+
+The ranges overlap. In `unseen`, `sparse_rows_by_cell_type` (2.3 to 2.7 against 2.8 to 3.2), `` and `` were slower in every pass.
+`idioms` and `workflows` were not timed. These were measured only on a busy machine, mostly once:
+
+| Fix | Cost |
+|---|---|
+| F569 | `pool_per_epoch_hdf5` fetches about 0.5 GB instead of 0.28, and stalls 5 to 14 s instead of 2 to 3 |
+| F524 | SQLite on a new file under `{data}` is about 5 times slower |
+| F559, F561 | 400 MiB through a warm gateway take 0.28 s instead of 0.18, and 100 files on new connections 0.65 s instead of 0.26 |
+| F497 | Each commit has one more round trip from the replica to the storage nodes. Not timed |
+| F535 | A study's commit and `--stale-on` read every committed file's entry. Not timed |
+| F219 | The last of two storage machines stops serving after a minute if it reaches no replica |

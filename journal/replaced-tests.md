@@ -115,3 +115,4 @@ Models that had not written the changes compared the tests' diffs. Those that as
 | `test_client_may_leave_a_body_unless_it_has_waited` | A client that leaves a body at once gets 0 | F560. A real timeout still gives 69 |
 | `test_run_ends_if_its_agent_spins_with_writes` | A longer time bound, and no longer an expected failure | F90 |
 | `test_promises_hold_under_seeded_faults` | Three tests with the same faults and assertions. The audit no longer follows the health phase in CI | N35. Not reviewed independently, nor were the checker's other changes |
+| `test_allocation_fits_a_small_worker_without_the_agent_reacting`, 184 MiB | **Weaker:** an expected failure that may pass. Its sizes are unchanged | It shows the open N34 in 2 of 64 runs. Not reviewed independently |

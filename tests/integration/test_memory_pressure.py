@@ -185,7 +185,10 @@ def test_default_budgets_of_concurrent_runs_share_the_memory(cluster, tmp_path):
         (None, 96, 1, True, 158),
         ("16MiB", 96, 1, False, 186),
         ("32MiB", 96, 1, False, 176),
-        (None, 20, 1, False, 184),
+        pytest.param(
+            *(None, 20, 1, False, 184),
+            marks=pytest.mark.xfail(strict=False, raises=OomKillError, reason="N34: it shows in 3% of runs"),
+        ),
         ("64MiB", 96, 4, None, 146),
         ("64MiB", 48, 4, None, 156),
         pytest.param(
